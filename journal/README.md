@@ -61,6 +61,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [H24: refused approvals counted as in flight, and kept out a revocation](rules/bugs/h24-refused-approvals-count-as-in-flight.md)
 - [H25: foundings took the room of marks that were waiting](rules/bugs/h25-foundings-ignore-promised-growth.md)
 - [H27: Where every key is needed, a copy of one ends each freeze and revocation](rules/bugs/h27-a-needed-key-ends-its-own-freeze.md)
+- [M44: followers took their leader's word for a rotation's signatures](rules/bugs/m44-followers-took-their-leaders-word.md)
+- [M45: an outage hides part of a fall, and `--until` omits an approval](rules/bugs/m45-an-outage-hides-part-of-a-fall.md)
+- [M64: one fast clock let in a deadline past the longest life](rules/bugs/m64-a-deadline-past-the-longest-life.md)
 - [P33: `--max-life 1ms` left a committee unable to rotate or freeze](rules/bugs/p33-a-life-too-short-to-rotate.md)
 - [R3: After a lost history, a reference is approved twice, with no hold](rules/bugs/r3-lost-history-frees-references.md)
 - [R11: A fleet that 0.3.0 restored still approved a lost reference again, in three ways](rules/bugs/r11-an-old-restore-frees-references.md)
@@ -104,7 +107,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [L5: A committee can outlive its founding, and then has no chain](consensus/bugs/l5-a-committee-without-a-chain.md)
 - [L6: One disk from an abandoned time can stop the good nodes](consensus/bugs/l6-an-abandoned-disk-stops-the-good-nodes.md)
 - [M12: a roster's version hid a fork, and a write-off could then choose a timeline](consensus/bugs/m12-a-roster-hides-a-fork.md)
-- [M13: keeping a timeline that no replica holds loses the decisions from before the fork (open)](consensus/bugs/m13-a-timeline-with-no-replica.md)
+- [M13: keeping a timeline that no replica holds loses the decisions from before the fork (partly open)](consensus/bugs/m13-a-timeline-with-no-replica.md)
+- [M37 and M42: only a quorum's clocks can say that a request is in time](consensus/bugs/m37-m42-only-a-quorum-can-say-in-time.md)
+- [M38: an old log outranked its shard's move](consensus/bugs/m38-an-old-log-outranks-a-move.md)
 - [N9: a shard was handed to a replica that could not win](consensus/bugs/n9-handover-to-a-loser.md)
 - [Y1: Two timelines used the same terms, and replicas diverged](consensus/bugs/y1-terms-repeat.md)
 
@@ -202,9 +207,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M11: a rebuild did not wait for a survivor that was being removed](fleet/bugs/m11-a-rebuild-passed-over-a-leaver.md)
 - [M25: a minority of empty disks undid an epoch after a growth](fleet/bugs/m25-empty-founders-undo-an-epoch.md)
 - [M29: mounting the disks one by one lost approvals](fleet/bugs/m29-disks-mounted-one-by-one.md)
-- [M40: a reload takes another host's certificate](fleet/bugs/m40-a-reload-takes-another-hosts-certificate.md)
-- [M41: a prepared node's key is trusted before any vote](fleet/bugs/m41-a-prepared-key-is-trusted.md)
-- [M43: an accepted disk ends the wait for the others (open)](fleet/bugs/m43-an-accepted-disk-ends-the-wait.md)
+- [M40: a reload took another host's certificate](fleet/bugs/m40-a-reload-takes-another-hosts-certificate.md)
+- [M41: a prepared node's key was trusted before any vote](fleet/bugs/m41-a-prepared-key-is-trusted.md)
+- [M43: an accepted disk ends the wait for the others](fleet/bugs/m43-an-accepted-disk-ends-the-wait.md)
+- [M52: A growth into new zones could not be called off](fleet/bugs/m52-a-growth-could-not-be-called-off.md)
+- [M57: a node with a hung disk outlasted SIGTERM](fleet/bugs/m57-a-hung-disk-outlasts-sigterm.md)
 - [Refusals that waited ten seconds for no reason](fleet/bugs/needless-doubt.md)
 - [O2: a write-off took nodes that were running](fleet/bugs/o2-write-off-of-running-nodes.md)
 - [O4: growth put most of a shard on one machine](fleet/bugs/o4-majority-on-one-machine.md)
@@ -259,6 +266,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [C22: a restore was taken for a salvage, and named a loss from 1970](storage/bugs/c22-a-restore-was-taken-for-a-salvage.md)
 - [C23: a restored fleet says `on_hold` again for a moment, after a shard gets new disks](storage/bugs/c23-on-hold-again-after-new-disks.md)
 - [D1: an upgrade filled the disk with twins](storage/bugs/d1-twins-fill-the-disk.md)
+- [D2: after snapshots with memory, the feed skipped outcomes](storage/bugs/d2-snapshots-reuse-outcome-numbers.md)
 - [DK2: over 256 dead entries kept every node unready](storage/bugs/dk2-hundreds-of-dead-entries.md)
 - [DK3: another store's segment made a node delete its log](storage/bugs/dk3-foreign-segment-deletes-the-log.md)
 - [DK4: stale twins stopped a second upgrade](storage/bugs/dk4-stale-twins.md)
@@ -294,9 +302,14 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M16: many restarts passed for a second loss, and stopped repeated backups](storage/bugs/m16-restarts-pass-for-a-loss.md)
 - [M20: proving did not add up the delays of a chain](storage/bugs/m20-delays-do-not-add-up.md)
 - [M21: a backup that broke off could spoil the one before](storage/bugs/m21-a-broken-off-backup-spoils-the-last.md)
-- [M22: a decision that outlives the retention breaks a series of exports (open)](storage/bugs/m22-an-open-decision-breaks-a-series-of-exports.md)
+- [M22: a decision that outlives the retention breaks a series of exports](storage/bugs/m22-an-open-decision-breaks-a-series-of-exports.md)
 - [M26: a drill closed proving beside a live fleet that was itself restored](storage/bugs/m26-a-drill-beside-a-restored-fleet.md)
 - [M27: after an upgrade, the next backup replaced the one that 0.8.0 could restore](storage/bugs/m27-a-backup-replaces-the-way-back.md)
+- [M46: passing read errors erased a write-off](storage/bugs/m46-failed-reads-erase-a-write-off.md)
+- [M47: a leader whose drive failed reads kept its shard, and a takeover executed](storage/bugs/m47-a-leader-that-cannot-read-stays.md)
+- [M54: a crash in the second try of a store's first write keeps its node from starting](storage/bugs/m54-a-second-try-of-the-first-write.md)
+- [M62: After a power cut, a damaged entry that was never committed stops its shard](storage/bugs/m62-an-uncommitted-entry-and-a-power-cut.md)
+- [M63: Votes used up the room in which full disks free themselves](storage/bugs/m63-votes-used-up-the-last-room.md)
 - [N4: One request to `/backup` took 270 MiB](storage/bugs/n4-backup-request-memory.md)
 - [N5: backups failed under a rate below the number of shards](storage/bugs/n5-backup-under-a-rate.md)
 - [O1: a backup made during growth restored without a shard](storage/bugs/o1-backup-during-growth.md)
@@ -378,6 +391,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M5: Idle polls kept out vetoes and revocations](serving/bugs/m5-idle-polls-keep-out-a-veto.md)
 - [M6: A leader whose reads were slow kept its shard](serving/bugs/m6-a-leader-that-reads-slowly-stays.md)
 - [M8: One tenant's lists and polls held up another's requests](serving/bugs/m8-one-tenants-reads-hold-up-another.md)
+- [M48: with a hung disk, `/healthz` gave no answer](serving/bugs/m48-a-hung-disk-silences-healthz.md)
+- [M58: a flood of slow votes had quick ones shed](serving/bugs/m58-slow-votes-shed-quick-ones.md)
+- [M59: under overload, decisions that were accepted expired](serving/bugs/m59-accepted-decisions-expire-under-overload.md)
+- [M60: one tenant's flood of foundings and rotations holds up the others (open)](serving/bugs/m60-enactments-are-checked-at-no-rate.md)
+- [M61: one tenant's quota closed a connection that a proxy shared with another](serving/bugs/m61-a-quota-closed-a-proxys-connection.md)
 - [S9: five proposals of one member made each other start again for ever](serving/bugs/s9-vettings-evict-each-other.md)
 - [U4: Two new reads failed under narrow credentials](serving/bugs/u4-new-reads-under-narrow-credentials.md)
 - [W7: an inbox stream omits an alarm](serving/bugs/w7-an-inbox-omits-an-alarm.md)
@@ -471,9 +489,17 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M28: The libraries' verifiers passed an approval on a departed node's receipt](clients/bugs/m28-a-departed-nodes-receipt.md)
 - [M30: Under a small quota, TypeScript's inbox never gave an item](clients/bugs/m30-an-inbox-under-a-quota.md)
 - [M31: One committee that did not verify kept a theft from being reported in any](clients/bugs/m31-one-committee-stops-all-reports.md)
+- [M32: A thief was paid while his revocation waited](clients/bugs/m32-a-thief-was-paid-while-his-revocation-waited.md)
 - [M34: A signer gave up a decision that one node had forbidden](clients/bugs/m34-a-signer-gave-up-at-forbidden.md)
 - [M35: A fast clock dated the start of a watch by key](clients/bugs/m35-a-fast-clock-dated-a-watch.md)
 - [M39: The proofs of a page's held approvals were all fetched at once](clients/bugs/m39-held-approvals-flooded-a-slow-link.md)
+- [M49: A signer throttled a slow policy that judges many lines at once](clients/bugs/m49-a-slow-policy-was-throttled.md)
+- [M50: The page offered a member's former key first, under her name](clients/bugs/m50-the-page-showed-two-carols.md)
+- [M51: Verifiers refused some of the executor's certificates](clients/bugs/m51-the-executors-certificates-did-not-verify.md)
+- [M53: a watch with a pager ended at a loss](clients/bugs/m53-a-pager-ends-at-a-loss.md)
+- [M55: Python's verifier passed a held approval](clients/bugs/m55-python-verifies-a-held-approval.md)
+- [M56: to accept one loss hid the next](clients/bugs/m56-one-accepted-loss-hides-the-next.md)
+- [M65: The search for a proposal's twin let a thief keep out his removal](clients/bugs/m65-a-search-for-twins-kept-out-a-removal.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](clients/bugs/n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](clients/bugs/n2-old-pager-is-blind.md)
 - [N3: a page that may lag gave a thief's proof](clients/bugs/n3-lagging-pages-give-a-thiefs-proof.md)
@@ -546,6 +572,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [P72: After a wipe, each power cut held the approvals that were open across it](clients/bugs/p72-a-start-outlives-its-numbers.md)
 - [S7: a watch's state was written with no sync of its directory](clients/bugs/s7-watch-state-sync.md)
 - [T1: What a stolen key had signed was still paid](clients/bugs/t1-a-revoked-key-is-paid.md)
+- [T1: Only the executor held the approvals of a key that left in a freeze](clients/bugs/t1-only-the-executor-held-a-leavers-approvals.md)
 - [T2: A signer approved under a stale epoch](clients/bugs/t2-signer-on-a-paused-node.md)
 - [T3: `key revoke` passed over the key's own takeover](clients/bugs/t3-revoke-misses-the-takeover.md)
 - [T4: A restart cancelled a waiting revocation, and nobody was told](clients/bugs/t4-restart-cancels-a-revocation.md)
@@ -629,6 +656,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Three regressions from 0.7.0](speed/three-regressions.md): A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` did not repeat, and was probably the generator's.
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
 - [The signature verifier](speed/verifier.md): Our own Ed25519 verifier, with a table for each key.
+- [What the fixes of 0.9.0 cost together](speed/what-the-fixes-of-090-cost.md): At the peak, a decision costs up to 7% more CPU than in 0.8.0, and a write waits about 4 ms longer.
 - [Signers and an executor at the peak](speed/whole-job.md): What the whole job costs beyond the votes, and how one executor came to keep up.
 - [What witnessing costs](speed/witness-cost.md): The price of witnessing a rotation before it is reported.
 
@@ -673,6 +701,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Twenty-five places where the documents disagreed](testing/bugs/docs-disagreements.md)
 - [G5: The bench called a full pool a violation](testing/bugs/g5-bench-and-the-pool.md)
 - [G6: The changelog said that clients of 0.2.0 go on working](testing/bugs/g6-changelog-on-0-2-0.md)
+- [T9 and T11: two places where the simulator had given way](testing/bugs/t9-t11-two-lenient-stages.md)
 - [X1: a founder that was called took the true ledger, and forgot the call](testing/bugs/x1-called-founder.md)
 - [X3: Six fault tests were weakened after they failed](testing/bugs/x3-weakened-tests.md)
 - [X4: Judges that excused too much](testing/bugs/x4-lenient-judges.md)
