@@ -8,16 +8,32 @@ A model read the history from 0.7.0 to 0.8.0, and found 14 tests and 18 places i
 
 | What gave way | Now |
 |---|---|
-| Clauses of promises I, L, O and S, the conditions for restarts in turn, and the caveat on the retention's clocks | They are back. Where O and I still fail, D2 and H11 are known issues with tests |
+| Clauses of promises I, L, O and S, the conditions for restarts in turn, and the caveat on the retention's clocks | They are back. Where I still fails, H11 is a known issue with a test |
 | "No promise but L rests on a clock", and "no design could act otherwise" | Both are corrected |
 | C26, B20, C19, J30, J32, J34, a second first start, a slow clock in a bare majority, and the end of a restart's gap | They are fixed, but for what their files leave |
-| `a_starved_fleet_only_slows_down` lost its assertion on elections | It is back: a starved boot had 13 elections, and a calm one 8. The limit on frames stays at 8 times, since the starved boot sent 744 in 180 s and the calm one 141 in 1 s. A second reader agreed that the first limit of 2 times was wrong, but found that 8 is only headroom. So this limit is still loosened: heartbeats should be counted apart |
-| The draw of an overwritten tail was narrowed | It is still narrow. The case that it left out is D2's test |
+| `a_starved_fleet_only_slows_down` lost its assertion on elections, and its limit on frames rose from 2 times to 8 | Both are back. Heartbeats are counted apart, and may come no faster than in a calm boot |
+| The draw of an overwritten tail was narrowed | It is as wide as at first, and D2 is fixed |
 | H11's expected failure was replaced by an easier path | It is an expected failure again |
-| A quick vote beside a flood may be shed without limit | Not restored. It needs a line of its own for slow signatures |
-| The other nine tests, a tenant's flood of foundings, a loss with no start, and followers that do not check rotations | Not yet taken up |
+| A quick vote beside a flood could be shed without limit | It must be done again (M58) |
+| Followers did not check a rotation's signatures | They do again (M44) |
+| One tenant's flood of foundings had no id and no test | It is M60, which is open |
+| A watch with a pager exited at a loss | It goes on (M53). One without a pager still exits, since its code is its only signal |
+| A loss has no start, and tests that it spares sound time were deleted | Upheld, since C15 showed those starts to be wrong. `--allow-gaps=TIME` now accepts past losses only (M56) |
+| A deadline could pass the longest life | Mostly fixed (M64) |
+| The independent check took `unsettled` and `on_hold` without bound | Both have a bound. But `on_hold` is excused for references for ever after a loss, even after a drill, and votes carry no `generation_id` |
+| The executor's 45 s were missed, and that plan was run again alone | The limit never changed. To release and pay 400 held approvals took 16 s with 0.7.0, 12 s with 0.8.0 and 10 s now, in one run each on a busy machine |
+| A test of rebuilds started a dead node | Upheld. The old schedule is back too, as a test of the way out |
+| The simulator started every node before it vetted stores | Half the seeds now leave a dead one dead |
+| The checker excused a refused thaw for ever after a loss, and the judge excused a log that was given up | The first ends at the pardon, and the second consults the checkpoint |
+| Failed seeds had no test | Two have scripts, which pass. Four slow answers have none |
+| The forgery seeds were halved, an overload's onset was left out, and the bench's full pool got a longer life | The first two are back. The third is upheld, since the short life made the test depend on speed |
+| After a rollback, a withdrawn or expired item can pass | Upheld as a choice. The only cure ends every open item at each power cut |
+| The other exceptions of the promises | Upheld by reading, as twins |
 
-Of the 18 places where the documents contradict each other, these are not settled: what old watches miss, the order of alarms, the two verifiers, zones in a plan, expiries under overload, and the exit code of an export's gap.
+Models that had made none of those changes judged them.
+
+The 18 places where the documents contradicted each other are settled. Python's verifier now refuses a held approval (M55), and an overload sheds opens that could not finish (M59).
+Three were settled in words only. A watch of 0.3.0 can miss an alarm, a watch that is catching up gives alarms out of order, and an export's gap keeps the exit code 3.
 
 ## Since then
 
@@ -25,11 +41,13 @@ A model that wrote none of the changes read every hunk from `e4f912c3` to `aa0e5
 
 | What was weakened | Now |
 |---|---|
-| The checker took either level's answer to a thaw, so no seed judged E20 | It is strict for signed reports in runs that were founded at level 7. It stays lenient for the bench, for level 6 and for implied reports |
+| The checker took either level's answer to a thaw, so no seed judged E20 | It is strict again, except in the bench and after an order to raise the level |
 | A test of fast clocks got an open with more time, in order to pass | Its old input is back, as the expected failure of M42 |
-| The independent check no longer sends requests without a `generation_id`, and does not check that they are refused | Not mended |
-| A planted bug of C26 went with the branch that it changed, but the journal still cited it | The journal is corrected. Its test remains, but the planted bug is not remade |
+| The independent check no longer sends requests without a `generation_id`, and does not check that they are refused | It sends some, and they must be refused |
+| A planted bug of C26 went with the branch that it changed, but the journal still cited it | It is remade |
 
 The 300 seeds of CI then all passed, but none of them met a rebuild amid faults, which the test demands. Four of the next 900 did, so that was probably chance, though we have no rate for 0.8.0. Those four now run beside the 300, and a second reader accepted that.
 
-`a_stranger_is_not_paid_until_its_genesis_is_given…` forgot its pins by deleting their folder, and then expected the same approvals again. That is now refused, as Y12's second case. The test empties the folder instead, with the same assertions. This change has had no second reader.
+`a_stranger_is_not_paid_until_its_genesis_is_given…` forgot its pins by deleting their folder, and then expected the same approvals again. That is now refused, as Y12's second case. The test empties the folder instead, with the same assertions. A second reader found it as strict.
+
+The independent check crashed on the line with which a watch tells of settled reports. It now demands exactly those lines that are due, and its samples were recorded anew. A second reader found that as strict too.
