@@ -212,6 +212,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M43: an accepted disk ends the wait for the others](fleet/bugs/m43-an-accepted-disk-ends-the-wait.md)
 - [M52: A growth into new zones could not be called off](fleet/bugs/m52-a-growth-could-not-be-called-off.md)
 - [M57: a node with a hung disk outlasted SIGTERM](fleet/bugs/m57-a-hung-disk-outlasts-sigterm.md)
+- [M66: A shard that is rebuilt onto nodes of 0.8.0 does not start](fleet/bugs/m66-a-rebuild-onto-old-nodes-waits.md)
+- [M67: A follower that has just become ready can delay a failover](fleet/bugs/m67-a-ready-follower-delays-a-failover.md)
 - [Refusals that waited ten seconds for no reason](fleet/bugs/needless-doubt.md)
 - [O2: a write-off took nodes that were running](fleet/bugs/o2-write-off-of-running-nodes.md)
 - [O4: growth put most of a shard on one machine](fleet/bugs/o4-majority-on-one-machine.md)

@@ -1,6 +1,6 @@
 # Wrong payments that can still happen
 
-A model read this journal for what its fixes had left. [M32](bugs/m32-a-thief-was-paid-while-his-revocation-waited.md), [T1](bugs/t1-only-the-executor-held-a-leavers-approvals.md), [P13](bugs/p13-a-repeated-approval-seems-unpaid.md) and [C7](bugs/e46-a-payers-child-outlived-the-executor.md) have since been fixed. The four below have an expected-to-fail test in [`open_bugs.rs`](../../crates/quorate/tests/users/executor/open_bugs.rs). Nobody but their author has checked these arguments.
+A model read this journal for what its fixes had left. [M32](bugs/m32-a-thief-was-paid-while-his-revocation-waited.md), [T1](bugs/t1-only-the-executor-held-a-leavers-approvals.md), [P13](bugs/p13-a-repeated-approval-seems-unpaid.md) and [C7](bugs/e46-a-payers-child-outlived-the-executor.md) have since been fixed. The four below have an expected-to-fail test in [`open_bugs.rs`](../../crates/quorate/tests/users/executor/open_bugs.rs). A second model accepts each pair of executions, but [names a cure](../testing/open-finds.md#fixes-that-are-left-to-try) for all four.
 
 ## M36: a restore loses a revocation
 

@@ -10,9 +10,10 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 |---|---|
 | M36 | [One line](../clients/payments-still-at-risk.md#m36-a-restore-loses-a-revocation) holds a restored committee's approvals until it pardons the loss. It should land, with new steps in the guide and in 13 tests |
 | M32 | Doubt every standing report at `finish-upgrade` |
-| E8 | Refuse to run without a lasting `node.peers.json`, which would break setups that 0.8.0 runs |
+| E8 | Refuse to run without a lasting `node.peers.json`, which would break setups that 0.8.0 runs. In the first start after 0.8.0, at least a node that was blank at its last start can wait |
 | M13 | Its file has what `--keep-logs` leaves. No seed draws that option |
-| P1, Y12 | [Refusing](../clients/payments-still-at-risk.md) is a way out of both, and was not built |
+| P1, Y12 | [Refusing](../clients/payments-still-at-risk.md) is a way out of both, and was not built. P1 could refuse only while an equal decision by that opener is open or recent. For Y12 the service could mark each executor's first run |
+| T14 | Keep later signatures beside the final tally, and clear the approval once unrevoked keys meet the threshold |
 | H14, E41 | Keep waiting proposals and reports on disk. Until then the same memory holds about 8 times fewer committees than in 0.8.0, by calculation |
 | H11, M60, M62, M63 | Each file names a cure that was not built |
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |
@@ -20,6 +21,8 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ## Seen, but with no test
 
+- In seed 601003527, near `81f2d36a`, the feed told of a `loss` within the bounds of D. One disk of five was wiped, and two full ones had dropped their expired logs.
+- A tester's checker, which does not know M32's hold, objected 404 times to a clearance in 59,659 requests. Its samples were `frozen`, and were not traced.
 - Seed 603001992 stalls at `16625378`, past the bounds, and is traced only in part. In 600001926 a shard waited 9.8 s for a node on an abandoned disk to stop. Four older seeds with slow answers have no script: 80019051, 61000807, 73004919 and 320011776.
 - A part of the independent check missed its 45 s for the final resending on 15 nodes, with seed 602369, on a busy machine. So had `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause.
 - With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. Both were on a busy machine.

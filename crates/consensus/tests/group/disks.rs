@@ -87,3 +87,16 @@ fn blank_voters_are_waited_for_whichever_side_runs_the_last_release() {
         assert!(group.raft(knows).awaited_disks().contains(&C));
     }
 }
+
+/// As the new replicas of a rebuilt shard are.
+#[test]
+#[should_panic(expected = "open bug M66: ")]
+fn empty_voters_of_the_last_release_that_miss_no_disk_hold_nothing_up() {
+    let [new, old] = [&[][..], &[B, C]].map(|old| {
+        let (mut group, _) = Group::after_a_power_cut();
+        [B, C].into_iter().for_each(|id| group.restore(id, Disk::default()));
+        group.a_wins_beside(old)
+    });
+    assert!(new);
+    assert!(old, "open bug M66: they pass for blank");
+}

@@ -19,8 +19,6 @@ pub(super) struct Bounds {
     restarted: BTreeSet<NodeId>,
     /// Nodes whose disk has lost something that they have not yet got back.
     lost: BTreeSet<NodeId>,
-    /// Replicas that have dropped an expired log, and whose nodes are not yet ready again.
-    emptied: BTreeSet<(NodeId, ShardId)>,
     /// The last entry of each replica that had some when it was last seen.
     log_ends: BTreeMap<(NodeId, ShardId), u64>,
     /// By shard, the first entry that no replica with the whole history was ever seen to have trimmed.
@@ -51,7 +49,6 @@ impl Bounds {
             newborn: BTreeSet::new(),
             restarted: BTreeSet::new(),
             lost: BTreeSet::new(),
-            emptied: BTreeSet::new(),
             log_ends: BTreeMap::new(),
             first_kept: BTreeMap::new(),
             has_rot: world.scenario.rots,
@@ -121,7 +118,6 @@ impl Bounds {
         for weak in [&mut self.newborn, &mut self.restarted, &mut self.lost] {
             weak.retain(|id| !is_well(*id));
         }
-        self.emptied.retain(|(id, _)| !is_well(*id));
         self.has_lost_fleet &= self.is_restored || !self.lost.is_empty();
         self.hosts.update(world, is_well);
     }
@@ -143,7 +139,6 @@ impl Bounds {
                     && core.metrics().disk_low
                 {
                     self.count(id, false);
-                    self.emptied.insert((id, shard));
                 }
             }
         }
@@ -166,16 +161,7 @@ impl Bounds {
             let is_most = |count| 2 * count > world.scenario.replicas;
             let restart =
                 (among(&self.restarted) > 0 && is_most(among(&unsure))).then_some(Upset::Restart);
-            // A shard most of whose logs are empty at once cannot tell why they are.
-            let has_no_log = |id: &NodeId| {
-                self.lost.contains(id)
-                    || self.emptied.contains(&(*id, shard))
-                        && world.replica(*id, shard).is_some_and(|it| it.last_index() == 0)
-            };
-            let is_lost = is_most(among(&self.lost) + u32::from(self.has_rot))
-                || among(&self.lost) > 0
-                    && is_most(among(&world.ids().filter(has_no_log).collect()));
-            let loss = is_lost.then_some(Upset::Loss);
+            let loss = is_most(among(&self.lost) + u32::from(self.has_rot)).then_some(Upset::Loss);
             // One clock can be half of a quorum only in a shard of three.
             let is_fast = |id| is_host(&&id) && world.machines[id as usize].clock_error_ms > 0;
             let is_split = world.scenario.replicas == 3

@@ -226,6 +226,18 @@ fn every_shard_soon_serves_in_a_fleet_that_starts_while_frames_are_lost() {
 /// A follower was patient while it caught up on a slow disk, and stayed so for ten seconds more.
 #[test]
 fn a_follower_that_started_on_a_slow_disk_does_not_delay_the_next_failover() {
+    let took_ms = failover_after_a_slow_start(true);
+    assert!(took_ms < 1500, "it took {took_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "open bug M67: ")]
+fn nor_does_it_if_a_slow_job_of_that_disk_is_left_to_run() {
+    let took_ms = failover_after_a_slow_start(false);
+    assert!(took_ms < 1500, "open bug M67: it took {took_ms} ms");
+}
+
+fn failover_after_a_slow_start(finishes_jobs: bool) -> u64 {
     let mut script = Script::new(Scenario { refusals: false, ..Scenario::calm(3, 3, 1) });
     let [leader, other, slow] = script.replicas(0)[..] else { panic!("three replicas") };
     script.world.kill(slow);
@@ -236,15 +248,16 @@ fn a_follower_that_started_on_a_slow_disk_does_not_delay_the_next_failover() {
         script.world.sleep(100);
     }
     script.world.machine(slow).slow_disk_ms = 0;
-    script.world.finish_jobs();
+    if finishes_jobs {
+        script.world.finish_jobs();
+    }
     while !script.world.metrics(slow).is_some_and(|it| it.ready) {
         script.world.sleep(100);
     }
     script.world.kill(leader);
     let began = script.world.now();
     script.decide(other);
-    let took_ms = script.world.now() - began;
-    assert!(took_ms < 1500, "it took {took_ms} ms");
+    script.world.now() - began
 }
 
 #[test]

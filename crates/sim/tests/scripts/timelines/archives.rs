@@ -89,3 +89,43 @@ fn one_of_the_live_chain_outlasts_any_number_of_lost_rotations() {
         }
     }
 }
+
+/// Only a node with no replica of the shard holds the timeline that is kept. Each approval is archived.
+#[test]
+#[should_panic(expected = "open bug M13")]
+fn plainly_giving_up_a_timeline_keeps_what_was_approved_before_the_fork() {
+    let mut scenario = Scenario::calm(5, 3, 1);
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut script = Script::new(scenario);
+    let (all, shard) = (script.others(&[]), script.replicas(0));
+    let kept = script.others(&shard)[0];
+    let approve = |script: &mut Script| {
+        let item = script.approved(0);
+        script.world.sleep(5000);
+        item
+    };
+    let common = approve(&mut script);
+    let (first, first_epoch) = (script.back_up(&all), script.epoch.clone());
+    script.restart(&all);
+    script.rotate_apart(0, 1);
+    script.world.sleep(3000);
+    let kept_disk = script.back_up(&[kept]);
+    script.world.drop_frames();
+    script.restore(&first);
+    script.epoch = first_epoch;
+    let abandoned = approve(&mut script);
+
+    let others = script.others(&[kept]);
+    script.cut_power(&all);
+    script.world.drop_frames();
+    for &id in &others {
+        let disk = script.world.machine(id).disk.clone();
+        quorate_core::timeline::give_up(std::sync::Arc::new(disk), &[0], 1).unwrap();
+    }
+    script.restore(&kept_disk);
+    script.start(&others);
+    script.world.sleep(10_000);
+    assert_eq!(script.read(0).0, 2);
+    assert_eq!(script.outcome(0, &abandoned), Err(Refusal::Interrupted), "its epoch had ended");
+    assert_eq!(script.outcome(0, &common), Ok(Outcome::Approved), "open bug M13");
+}
