@@ -175,6 +175,9 @@ Schedules shift with each cure, so these seeds were not run again.
 | 601003527 | Judge | Two replicas of five dropped expired logs on full disks, and a third was wiped. The feed told of a `loss`, since most logs were empty. The judge counted the first two as restarts | While their logs are empty, they count beside a disk that really was lost |
 | 600001926 | Product, slow | A shard's replicas all restarted, one on a disk from an abandoned timeline. That node stopped only 9.8 s after the links had healed, and the shard then served. By reading, only random gossip with a sure node can stop it | None, and no test |
 
+At `f97a2681`, a run from 700000000 accepted terms that lay too far ahead. In 700000877, 700000946, 700001374 and 700001727, a fast clock [widened the window to submit](../rules/bugs/m64-a-deadline-past-the-longest-life.md#the-window-to-submit), which was the product's fault.
+Seeds 700003948, 700004677 and 700004830 gave the same message, and were not traced. All seven pass there with that fix alone, and so do 600 from 710000000.
+
 ## Three seeds of 0.4.0
 
 Of 100,000 seeds at `ea2da43`, three failed. That commit is not in the history, so for four releases we held that they could not be replayed, and that one may have been a wrong answer.

@@ -19,3 +19,15 @@
 **Left.** A deadline can still pass the longest life by two seconds. By reading, it can pass it by more if most clocks were fast, and only one of the two that run is then corrected. In the twin both were right and that one fell behind. Waiting would be safe there, so this is a choice, which the test above demands. The checker excuses only these two cases.
 
 **Test.** `deadlines::as_many_fast_clocks_as_right_ones_let_in_no_deadline_past_the_longest_life` saw the decision open without the rule. It was not tried on real processes.
+
+## The window to submit
+
+**How it showed.** At `f97a2681`, [seven seeds](../../testing/open-seeds.md#on-the-way-to-090) failed with "a deadline too far ahead". We took them for what is left above, which was a wrong guess: the checker says the same of `submit_by_ms`. In the four that we traced, the life was about a day of the seven allowed. But `submit_by_ms` lay past its window of 24 hours, by about 4 s in three and by 609 s in one.
+
+**Cause.** The faster clock judges both terms, and the wait covered only the deadline. Restores count on that window to tell when a lost request can no longer run. No seed showed such a replay, and we did not try to stage one.
+
+**Fix.** The same wait covers both terms. The checker is unchanged. What is left of the deadline is left of the window too.
+
+**Cost.** In the case under Cost above, a request also waits if its window and the slow clock's error together exceed 24 hours. One that is signed by file may have only five minutes to spare.
+
+**Test.** `deadlines::a_fast_clock_in_a_bare_majority_does_not_widen_the_window_to_submit` saw the decision open without the fix. It was not tried on real processes.

@@ -5,7 +5,7 @@
 use super::ShardState;
 use quorate_protocol::dating::Dating;
 use quorate_protocol::fleet::LEVEL;
-use quorate_protocol::{Choice, Dispute, Millis, Request, Subject, Unknown};
+use quorate_protocol::{Choice, Dispute, MAX_SUBMIT_WINDOW_MS, Millis, Request, Subject, Unknown};
 
 /// What a leader knows of how late it is.
 #[derive(Debug, Clone, PartialEq)]
@@ -40,7 +40,7 @@ impl ShardState {
         self.doubtful_end(request, reached_ms).or_else(|| self.doubtful_start(request, reached_ms))
     }
 
-    /// The time from which a new item's deadline lies within the longest life, if it may not have come.
+    /// The time from which a new item's terms fit the longest life and the window to submit, if it may not have come.
     ///
     /// One replica of three is down, and one is a month fast. By that clock alone, a decision could stay
     /// open for a month longer than its epoch allows, and so could the votes of keys that have left.
@@ -54,8 +54,10 @@ impl ShardState {
         };
         let live = self.live_in(self.slot_of(committee).ok()?);
         let life_ms = live.config().max_life_ms.min(self.limits().max_life_ms);
+        let by_life_ms = terms.deadline_ms.saturating_sub(life_ms);
+        let by_window_ms = terms.submit_by_ms.saturating_sub(MAX_SUBMIT_WINDOW_MS);
         // The count stands in for a clock that has fallen behind, and may be short by that slack.
-        let start_ms = terms.deadline_ms.saturating_sub(life_ms).saturating_sub(Dating::SLACK_MS);
+        let start_ms = by_life_ms.max(by_window_ms).saturating_sub(Dating::SLACK_MS);
         (counted_ms < start_ms && reached_ms < start_ms.min(terms.submit_by_ms)).then_some(start_ms)
     }
 

@@ -1,7 +1,7 @@
 //! Nothing passes after its deadline, though only a bare majority runs and a minority of clocks is slow.
 
 use crate::items::{DAY_MS, Item, outcome_of};
-use crate::script::Script;
+use crate::script::{Script, signer};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
@@ -84,6 +84,31 @@ fn as_many_fast_clocks_as_right_ones_let_in_no_deadline_past_the_longest_life() 
         let answer = script.world.call(shard[1], too_long.request).map(outcome_of);
         assert!(answer.is_err(), "{answer:?}");
         assert_eq!(script.send(shard[1], longest.request), Ok(Outcome::Open));
+    }
+}
+
+#[test]
+fn a_fast_clock_in_a_bare_majority_does_not_widen_the_window_to_submit() {
+    for (nodes, fast, down) in [(3, 0..1, 2..3), (3, 1..2, 2..3), (3, 1..2, 0..1), (5, 1..3, 4..5)]
+    {
+        let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
+        let shard = script.replicas(0);
+        let [widest, too_wide] = [0, 30_000].map(|more_ms| {
+            let item = script.sign_open(0, 2 * DAY_MS);
+            let Request::Open(mut open) = item.request else { unreachable!() };
+            open.body.terms.submit_by_ms =
+                script.world.time_of_day() + MAX_SUBMIT_WINDOW_MS + more_ms;
+            Request::Open(Box::new(open.body.sign(signer(&script.epoch))))
+        });
+        script.cut_power(&shard[down]);
+        script.skew(&shard[fast], 40_000);
+        script.world.sleep(5000);
+        let answer = script.world.call(shard[1], too_wide.clone()).map(outcome_of);
+        let waits = matches!(answer, Err(Failure::Unknown(Unknown::WaitingForClocks { .. })));
+        assert!(waits, "{answer:?}");
+        assert_eq!(script.send(shard[1], widest), Ok(Outcome::Open));
+        script.world.sleep(30_000);
+        assert_eq!(script.send(shard[1], too_wide), Ok(Outcome::Open));
     }
 }
 
