@@ -6,10 +6,12 @@ use super::item::{Planned, Slot};
 use crate::Micros;
 use crate::followers::{Delivered, Delivery};
 use crate::measures::{Count, Kind};
+use foldhash::HashMap;
 use quorate_crypto::Hash;
 use quorate_protocol::reply::{Cast, DecisionView, Outcome};
 use quorate_protocol::stream::Ending;
-use quorate_protocol::{Choice, Reply, Request, Subject};
+use quorate_protocol::{Choice, Id, Reply, Request, Subject};
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::SeqCst;
 
 /// One certificate in this many has its signatures checked. All have their votes checked.
@@ -25,6 +27,8 @@ pub struct Deliveries {
     epoch: Option<Hash>,
     /// Votes that are due, and wait for their connections.
     deferred: Vec<Planned>,
+    /// The connections that gave a later decision of its committee before its deadline.
+    passed_by: Vec<u32>,
     pub deciding_due: Option<Micros>,
     collected_at: Option<Micros>,
     /// It is approved, and the executor does not have it.
@@ -34,6 +38,32 @@ pub struct Deliveries {
 impl Deliveries {
     pub fn of(due: Micros) -> Self {
         Self { due, ..Self::default() }
+    }
+}
+
+/// By committee and connection: the decisions whose votes were held back, and when, the oldest first.
+pub type Untold = HashMap<(u32, u32), VecDeque<(Micros, Slot, Id)>>;
+
+/// A vote that still waited for its notice when the lane saw its item end.
+#[derive(Clone, Copy)]
+struct Uncast {
+    due: Micros,
+    deadline: Micros,
+    end_seen_at: Micros,
+    is_passed: bool,
+}
+
+impl Uncast {
+    fn is_missed(self, outcome: Option<Outcome>, missed_after: Micros) -> bool {
+        // No notice is owed after the deadline, however long an outage hides the end.
+        let is_overdue = self.due + missed_after < self.end_seen_at.min(self.deadline);
+        match outcome {
+            // Only this one is known to have been open when it was passed.
+            Some(Outcome::Expired) => is_overdue || self.is_passed,
+            Some(Outcome::Approved | Outcome::Rejected | Outcome::Executed) => is_overdue,
+            // Any other end may have come long before this lane saw it.
+            _ => false,
+        }
     }
 }
 
@@ -72,6 +102,7 @@ impl Lane<'_> {
         let deferred = std::mem::take(&mut item.deliveries.deferred);
         if is_decision {
             self.measures.wait(Kind::Notify, due - self.start, at.saturating_sub(due));
+            self.note_passed(self.items[slot].committee, connection, due, at);
         }
         for planned in deferred {
             // The wait so far was for the notice, and has been measured as that.
@@ -80,6 +111,22 @@ impl Lane<'_> {
                 slot,
                 Planned { due: if is_free { self.now } else { planned.due }, ..planned },
             );
+        }
+    }
+
+    /// A stream gives a committee's open decisions in order. So with one that was sent no sooner than
+    /// `sent`, it must have given all that were accepted by then.
+    fn note_passed(&mut self, committee: u32, connection: u32, sent: Micros, at: Micros) {
+        let Some(untold) = self.untold.get_mut(&(committee, connection)) else { return };
+        while let Some((_, slot, id)) = untold.pop_front_if(|(since, ..)| *since < sent) {
+            if let Some(item) =
+                self.items.get_mut(slot).filter(|it| it.id == id && at < it.deadline)
+            {
+                item.deliveries.passed_by.push(connection);
+            }
+        }
+        if untold.is_empty() {
+            self.untold.remove(&(committee, connection));
         }
     }
 
@@ -95,6 +142,10 @@ impl Lane<'_> {
             && (item.subject() == Subject::Proposal || item.epoch.weight_of(planned.voter) > 0)
         {
             item.deliveries.deferred.push(planned);
+            if item.subject() == Subject::Decision {
+                let untold = self.untold.entry((item.committee, connection)).or_default();
+                untold.push_back((self.now, slot, item.id));
+            }
         }
         !is_told
     }
@@ -102,16 +153,16 @@ impl Lane<'_> {
     /// The item has just been seen to end.
     pub(super) fn await_collection(&mut self, slot: Slot, outcome: Option<Outcome>) {
         let Some(followers) = &self.plan.followers else { return };
-        let deliveries = &mut self.items[slot].deliveries;
-        let deferred = std::mem::take(&mut deliveries.deferred).into_iter();
-        // Any other end may have come long before this lane saw it.
-        let is_timely = matches!(
-            outcome,
-            Some(Outcome::Approved | Outcome::Rejected | Outcome::Executed | Outcome::Expired)
-        );
-        let missed =
-            deferred.filter(|vote| is_timely && vote.due + followers.missed_after < self.now);
+        let deferred = std::mem::take(&mut self.items[slot].deliveries.deferred);
+        let item = &self.items[slot];
+        let missed = deferred.iter().filter(|vote| {
+            let is_passed =
+                self.connection_of(vote).is_some_and(|it| item.deliveries.passed_by.contains(&it));
+            Uncast { due: vote.due, deadline: item.deadline, end_seen_at: self.now, is_passed }
+                .is_missed(outcome, followers.missed_after)
+        });
         self.measures.count(Count::NoticesMissed, missed.count() as u64);
+        let deliveries = &mut self.items[slot].deliveries;
         deliveries.is_awaited =
             outcome == Some(Outcome::Approved) && deliveries.collected_at.is_none();
         self.uncollected += u64::from(deliveries.is_awaited);
@@ -204,5 +255,33 @@ impl Lane<'_> {
             }
         }
         self.uncollected == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SEEN_LATE: Uncast = Uncast { due: 4, deadline: 6, end_seen_at: 16, is_passed: false };
+    const ENDS: [Outcome; 4] =
+        [Outcome::Approved, Outcome::Rejected, Outcome::Executed, Outcome::Expired];
+
+    #[test]
+    fn an_end_that_an_outage_hid_is_no_missed_notice() {
+        assert!(!ENDS.into_iter().any(|end| SEEN_LATE.is_missed(Some(end), 8)));
+    }
+
+    #[test]
+    fn a_long_wait_within_an_items_life_is_a_missed_notice() {
+        let vote = Uncast { deadline: 13, ..SEEN_LATE };
+        assert!(ENDS.into_iter().all(|end| vote.is_missed(Some(end), 8)));
+        assert!(!Uncast { end_seen_at: 5, ..vote }.is_missed(Some(Outcome::Approved), 8));
+    }
+
+    #[test]
+    fn a_decision_that_was_passed_while_open_is_missed_however_short_its_life() {
+        let vote = Uncast { end_seen_at: 6, is_passed: true, ..SEEN_LATE };
+        assert!(vote.is_missed(Some(Outcome::Expired), 8));
+        assert!(!vote.is_missed(Some(Outcome::Approved), 8));
     }
 }

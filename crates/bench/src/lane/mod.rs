@@ -137,6 +137,7 @@ pub struct Lane<'a> {
     active_items: usize,
     /// Approvals that the executor has yet to get.
     uncollected: u64,
+    untold: delivery::Untold,
     flights: Slab<Flight>,
     /// Flights that are long polls of a watch.
     polls: usize,
@@ -179,6 +180,7 @@ impl<'a> Lane<'a> {
             next_serial: 0,
             active_items: 0,
             uncollected: 0,
+            untold: HashMap::default(),
             flights: Slab::new(),
             polls: 0,
             outbox: Vec::new(),
