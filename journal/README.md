@@ -704,6 +704,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [G5: The bench called a full pool a violation](testing/bugs/g5-bench-and-the-pool.md)
 - [G6: The changelog said that clients of 0.2.0 go on working](testing/bugs/g6-changelog-on-0-2-0.md)
 - [T9 and T11: two places where the simulator had given way](testing/bugs/t9-t11-two-lenient-stages.md)
+- [The bench took an outage for missed notices](testing/bugs/the-bench-took-an-outage-for-missed-notices.md): A test of the inbox failed on a slow restart, and passed when notices were dropped.
 - [X1: a founder that was called took the true ledger, and forgot the call](testing/bugs/x1-called-founder.md)
 - [X3: Six fault tests were weakened after they failed](testing/bugs/x3-weakened-tests.md)
 - [X4: Judges that excused too much](testing/bugs/x4-lenient-judges.md)

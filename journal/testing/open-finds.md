@@ -64,8 +64,9 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ## Checks that the release still needs
 
+- The first case of E43's uncommitted entry no longer sets up its fault, since a leader that is cut off logs nothing. It needs an adapted copy.
 - A fixture of level 7, once its formats have settled.
-- On the last code: a full `audit/run`, 100,000 fresh seeds, and a tester's own record of clients under faults. One tester's 26 records at `10de5de5` broke no promise, in 862,104 requests under 1,033 faults and operations.
+- On the last code: a full `audit/run`, 100,000 fresh seeds, and a tester's own record of clients under faults. The first passed at `f97a2681`, on an unoptimised build with seed 332590, in 1,203,940 calls under 99 faults. One tester's 26 records at `10de5de5` broke no promise, in 862,104 requests under 1,033 faults and operations.
 - **All planted bugs.** Many were remade and only checked to apply. And since M37's fix a leader that is cut off logs no request, so some tests may pass and check less. Begin with `order-acknowledged-unsynced`, `order-outruns-its-fence`, `witness-no-fence`, `roll-call-asks-nobody-directly`, and those of the tests that gained an `--accept-empty`.
 - A boot of 3,000 nodes, and the cost in storms and in overload. [That at the peak](../speed/what-the-fixes-of-090-cost.md) is measured, but the manual's figures are still those of 0.8.0.
 - The new tests in Python and TypeScript have not been run 20 times.

@@ -46,3 +46,5 @@ With one replica, a hung leader confirms its own rounds, as before. That takes a
 - The exhaustive model has the rule, and a dead leader that may append, mark and stand at any step. It finds a violation if either half of the rule is taken out.
 
 The tester's scripts for E1 and C26 both exit with 0.
+
+The tester's case wipes a whole shard, which since M29's second fix takes `--accept-empty`. A copy with that step still shows no old epoch and no lost approval.
