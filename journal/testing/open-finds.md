@@ -26,6 +26,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - Seed 603001992 stalls at `16625378`, past the bounds, and is traced only in part. In 600001926 a shard waited 9.8 s for a node on an abandoned disk to stop. Four older seeds with slow answers have no script: 80019051, 61000807, 73004919 and 320011776.
 - A part of the independent check missed its 45 s for the final resending on 15 nodes, with seed 602369, on a busy machine. So had `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause.
 - With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. Both were on a busy machine.
+- `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults. But only 224,763 decisions were approved, while 180,733 expired, 39,185 were interrupted and 204,438 were refused. It ran unoptimised beside the whole CI, and its generator lagged, so it needs a quiet run.
 - A newcomer without `data/new` stays blank for about 1.3 s after `fleet add`. A power cut then stops every shard until `--accept-empty`.
 - A restore that is cut off leaves a hidden draft beside its target.
 - TypeScript takes `after: null`, a `committee` in an opening and `pinned: {genesis: HASH}` in silence. A guardian's pure freeze waits, and is told that a freeze never does.
