@@ -172,7 +172,7 @@ Schedules shift with each cure, so these seeds were not run again.
 | 601002760, 601008732 | Simulator | A late open rightly waited, beside a destroyed node and a slow clock | The operator corrects a slow clock that a quorum needs, once a request is told to wait |
 | 600003517; by its message 601003508 | Simulator | The stage of the sleeper wiped two replicas of another shard, whose third was the sleeper | It waits until no shard would need the sleeper |
 | 601001408 | Judge | The operator waited 11 s for one answer, and no node was started or observed meanwhile. So a node that had just started passed for long sound | A node that was down at the last look was unsound until this one |
-| 601003527 | Judge | Two replicas of five dropped expired logs on full disks, and a third was wiped. The feed told of a `loss`, since most logs were empty. The judge counted the first two as restarts | While their logs are empty, they count beside a disk that really was lost |
+| 601003527 | Product, though we first blamed the judge | Two replicas of five dropped expired logs on full disks, and a third was wiped. The feed told of a `loss`, since most logs were empty. The judge counted the first two as restarts | None, and no test. The judge was made to excuse it, and a second reader had that undone |
 | 600001926 | Product, slow | A shard's replicas all restarted, one on a disk from an abandoned timeline. That node stopped only 9.8 s after the links had healed, and the shard then served. By reading, only random gossip with a sure node can stop it | None, and no test |
 
 At `f97a2681`, a run from 700000000 accepted terms that lay too far ahead. In 700000877, 700000946, 700001374 and 700001727, a fast clock [widened the window to submit](../rules/bugs/m64-a-deadline-past-the-longest-life.md#the-window-to-submit), which was the product's fault.

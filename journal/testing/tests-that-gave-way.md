@@ -68,4 +68,4 @@ A third model read the same hunks from `10de5de5` to `f97a2681`, and ran nothing
 | E41's test now enacts, where it proposed and voted | Not mended. Run both |
 | The stage of locks restarts the node that the vetting was to find dead. Five scripts date their open only after the clock is corrected | Not mended |
 
-That reader accepts the proof that M42's wait must stay. It does not accept that E8, T14, M36, Y12 or P1 has no fix. It found the checker's change for M32's second case only as much looser as that rule needs. It did not read [the bench's new count of missed notices](bugs/the-bench-took-an-outage-for-missed-notices.md).
+That reader accepts the proof that M42's wait must stay. It does not accept that E8, T14, M36, Y12 or P1 has no fix. It found the checker's change for M32's second case only as much looser as that rule needs. Another read [the bench's new count of missed notices](bugs/the-bench-took-an-outage-for-missed-notices.md), and found one hole, which is mended.

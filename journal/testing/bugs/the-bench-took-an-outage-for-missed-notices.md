@@ -37,3 +37,5 @@ We suspected the bookmarks' hashes, the round for the clocks, the new holds and 
 
 The second rule does not see a skipped proposal, a skipped decision that other members decided, or a stream that gives nothing more of a committee.
 It takes the deadline from the bench's clock, so it may count too many if most nodes' clocks are fast. Where items live for over 8 s, an outage can still count under the first rule.
+
+**A second reader** agreed that the old count was wrong. But the new one had stopped counting for a proposal that waits, whose deadline the bench sets to zero. That is mended, with a unit test only.

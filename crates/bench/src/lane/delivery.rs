@@ -48,6 +48,7 @@ pub type Untold = HashMap<(u32, u32), VecDeque<(Micros, Slot, Id)>>;
 #[derive(Clone, Copy)]
 struct Uncast {
     due: Micros,
+    /// Zero for a proposal that was seen to wait, since that outlives its deadline.
     deadline: Micros,
     end_seen_at: Micros,
     is_passed: bool,
@@ -56,7 +57,11 @@ struct Uncast {
 impl Uncast {
     fn is_missed(self, outcome: Option<Outcome>, missed_after: Micros) -> bool {
         // No notice is owed after the deadline, however long an outage hides the end.
-        let is_overdue = self.due + missed_after < self.end_seen_at.min(self.deadline);
+        let owed_until = match self.deadline {
+            0 => self.end_seen_at,
+            deadline => self.end_seen_at.min(deadline),
+        };
+        let is_overdue = self.due + missed_after < owed_until;
         match outcome {
             // Only this one is known to have been open when it was passed.
             Some(Outcome::Expired) => is_overdue || self.is_passed,
@@ -265,6 +270,11 @@ mod tests {
     const SEEN_LATE: Uncast = Uncast { due: 4, deadline: 6, end_seen_at: 16, is_passed: false };
     const ENDS: [Outcome; 4] =
         [Outcome::Approved, Outcome::Rejected, Outcome::Executed, Outcome::Expired];
+
+    #[test]
+    fn a_waiting_proposals_notice_is_owed_until_it_executes() {
+        assert!(Uncast { deadline: 0, ..SEEN_LATE }.is_missed(Some(Outcome::Executed), 8));
+    }
 
     #[test]
     fn an_end_that_an_outage_hid_is_no_missed_notice() {
