@@ -443,7 +443,6 @@ fn a_damaged_entry_is_dropped_once_a_voter_has_committed_another_in_its_place() 
 
 /// After a power cut no voter is sure of its log until this replica has answered, which is closed.
 #[test]
-#[should_panic(expected = "open bug M62")]
 fn a_damaged_entry_that_was_never_committed_is_dropped_after_a_power_cut_too() {
     let mut aged = Aged::new(1);
     let leader = spoil_an_entry_that_was_never_committed(&mut aged);
@@ -451,13 +450,37 @@ fn a_damaged_entry_that_was_never_committed_is_dropped_after_a_power_cut_too() {
     aged.script.world.cuts.clear();
     aged.script.start(&[0, 1, 2, 3, 4]);
     aged.script.world.sleep(60_000);
-    let is_mended = aged.script.world.metrics(leader).unwrap().ready;
-    if !is_mended {
-        aged.give_up_log(leader);
-        aged.script.world.sleep(10_000);
-    }
+    assert!(aged.script.world.metrics(leader).unwrap().ready, "the shard waits for an operator");
+    assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));
     aged.assert_all_reads();
-    assert!(is_mended, "open bug M62: the shard waited for an operator");
+}
+
+/// The abandoned disks have higher terms, and have recorded the commit of another entry in its place.
+#[test]
+fn disks_of_another_life_have_no_damaged_entry_dropped() {
+    let mut aged = Aged::new(1);
+    let fork = ALL.map(|node| aged.disk(node).snapshot());
+    for _ in 0..4 {
+        aged.restart_all();
+        (0..10).for_each(|_| aged.decide());
+    }
+    let abandoned = ALL.map(|node| aged.disk(node).snapshot());
+    aged.script.cut_power(&ALL);
+    ALL.into_iter().for_each(|node| aged.disk(node).restore(&fork[node as usize]));
+    aged.script.start(&ALL);
+    aged.decide();
+    aged.script.world.sleep(10_000);
+    let leader = spoil_an_entry_that_was_never_committed(&mut aged);
+
+    aged.script.cut_power(&ALL);
+    aged.script.world.cuts.clear();
+    for node in aged.script.others(&[leader]) {
+        aged.disk(node).restore(&abandoned[node as usize]);
+    }
+    aged.script.start(&ALL);
+    aged.script.world.sleep(60_000);
+    assert_eq!(aged.copies_aside(), [0; 0]);
+    assert_eq!(aged.script.world.metrics(leader).unwrap().health.damaged, 1);
 }
 
 /// Nodes of the earlier level cannot say that they have committed another.

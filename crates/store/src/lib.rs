@@ -75,7 +75,7 @@ pub use files::FileName;
 pub use index::{Hit, Index, Name, Naming};
 pub use job::{Done, Job};
 pub use log::remove_twins;
-pub use repair::{Health, Loan, Lost, Scrub, Supply, Want};
+pub use repair::{Finality, Health, Loan, Lost, Scrub, Supply, Want};
 pub use snapshot::Snapshot;
 pub use store::{
     Base, Checkpoint, CopyCheck, FileSet, IndexWish, Leeway, Options, ReadOnlyDisk, Recovered,

@@ -16,7 +16,7 @@
 
 **Cost.** Say that only a bare majority runs, one clock is slow, and the leader has restarted since they agreed. An open or a proposal can then get `waiting_for_clocks`, if its life and that clock's error together exceed the longest life. That holds for a removal too, but never for a report.
 
-**Left.** A deadline can still pass the longest life by two seconds. By reading, it can pass it by more if most clocks were fast, and only one of the two that run is then corrected. In the twin both were right and that one fell behind. Waiting would be safe there, so this is a choice, which the test above demands. The checker excuses only these two cases.
+**Left.** A deadline can still pass the longest life by two seconds. It can pass it by more if most clocks were fast, and only one of the two that run is then corrected. In the twin both were right and that one fell behind. Waiting would be safe there, so this is a choice, which the test above demands. The checker excuses only these two cases. `a_clock_that_stays_fast_after_most_were_lets_in_no_deadline_past_the_longest_life` is expected to fail.
 
 **Test.** `deadlines::as_many_fast_clocks_as_right_ones_let_in_no_deadline_past_the_longest_life` saw the decision open without the rule. It was not tried on real processes.
 

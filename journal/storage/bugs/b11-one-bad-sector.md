@@ -52,7 +52,7 @@ We also thought of keeping such a batch and fetching its entries. That works onl
 **Tests.** `damage_to_the_last_batch_of_a_store_without_twins_is_noticed` was expected to fail. The test before it had demanded that such a batch be dropped. It now demands the refusal, twice, and then follows the advice.
 
 **Cost.** A node of 0.3.0 whose last write was torn by a power cut must be started once on that release, or have its file cut. So must any node that loses its open segment's twin and has a torn write too.
-A last batch that has become all zeros, with no twin, still reads as a disk that was rolled back.
+A last batch that has become all zeros, with no twin, still reads as a disk that was rolled back. `so_is_a_last_batch_that_has_become_zeros` is expected to fail.
 
 ## A wrong guess
 

@@ -22,3 +22,4 @@ At level 7 the state notes, for each cohort of checkpoints, the last outcome bef
 `nor_does_it_excuse_the_oldest_outcome_that_it_keeps` was expected to fail. The cost is two numbers for each cohort. What was archived below level 7 is judged as before, until the retention takes it.
 
 The first version took a store that does not say how far it has trimmed for one that has trimmed nothing. `no_layout_of_the_archive_hides_an_outcome_or_a_gap` caught that.
+`nor_one_that_was_archived_below_level_7` is expected to fail.

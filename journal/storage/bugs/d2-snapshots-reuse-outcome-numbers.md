@@ -23,3 +23,4 @@ A reader whose `from_now` is lost within one generation gets a fence by date. A 
 If about half a million or more were lost, or the bookmark is one of over 64 in a stream, that can be the whole generation. A reader that is far behind can be told `loss` of a rollback that took nothing of what it saw.
 
 **Limits.** A client of 0.8.0 drops the ladder, and is served as before. So are outcomes from before level 7. A hash has 32 bits. Branches that differ in no outcome look the same, so a watch can still miss what only opened on the other one.
+Two tests at the end of `rules/lineage.rs` are expected to fail, for level 6 and for that watch.

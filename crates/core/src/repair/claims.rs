@@ -3,7 +3,7 @@
 use crate::host::Host;
 use crate::shard::Group;
 use crate::{Stop, format};
-use quorate_consensus::{Entry, HardState, Index, Payload, Position};
+use quorate_consensus::{Entry, HardState, Payload, Position};
 use quorate_store::{Want, unless_damaged};
 
 /// Nothing, if the replica has stored no claims.
@@ -35,7 +35,7 @@ pub(super) fn claim_after(
     Ok(Some(claim).filter(|it| it.index >= want.entries().start))
 }
 
-/// The last entry that this disk has recorded as committed.
-pub(super) fn claimed_commit(group: Group, host: &Host) -> Index {
-    decode(host.disk.store.state(group.id())).map_or(0, |it| it.claims.committed().index)
+/// The term and the claims that this disk has recorded.
+pub(super) fn recorded(group: Group, host: &Host) -> HardState {
+    decode(host.disk.store.state(group.id())).unwrap_or_default()
 }

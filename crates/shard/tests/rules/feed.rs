@@ -13,7 +13,11 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 /// A dozen checkpoints, some with no outcome. Returns the decisions in the order of their numbers.
 fn archiving() -> (Shard, Vec<Id>) {
-    let (mut shard, mut decided) = (Shard::new("a", 1), Vec::new());
+    archiving_on(Shard::new("a", 1))
+}
+
+fn archiving_on(mut shard: Shard) -> (Shard, Vec<Id>) {
+    let mut decided = Vec::new();
     for count in [0, 3, 1, 0, 0, 5, 2, 4, 0, 1, 6, 2] {
         for _ in 0..count {
             let item = shard.open('a').unwrap();
@@ -117,7 +121,19 @@ fn a_retention_excuses_no_outcome_that_follows_one_which_it_keeps() {
 
 #[test]
 fn nor_does_it_excuse_the_oldest_outcome_that_it_keeps() {
-    let (mut shard, _) = archiving();
+    assert_eq!(page_without_the_oldest_outcome(Shard::new("a", 1)), Err(Unknown::Busy.into()));
+}
+
+#[test]
+#[should_panic(expected = "open bug B6")]
+fn nor_one_that_was_archived_below_level_7() {
+    let shard = Shard::of_format(6, Limits::default(), crate::shard::config("a", 1));
+    let answer = page_without_the_oldest_outcome(shard);
+    assert!(!matches!(answer, Ok(Reply::Outcomes(_))), "open bug B6: {answer:?}");
+}
+
+fn page_without_the_oldest_outcome(shard: Shard) -> Answer {
+    let (mut shard, _) = archiving_on(shard);
     for _ in 0..4 {
         shard.wait(LIFE_MS);
         shard.command(Command::Age { lived_ms: LIFE_MS, retention_ms: LIFE_MS });
@@ -130,7 +146,7 @@ fn nor_does_it_excuse_the_oldest_outcome_that_it_keeps() {
     });
     shard.restart();
     shard.disk.parts[0].1.retain(|(_, id, _)| *id != oldest);
-    assert_eq!(page(&shard, Some(24)), Err(Unknown::Busy.into()));
+    page(&shard, Some(24))
 }
 
 /// The first page for a new inbox stream of `who`, and how much of the ledger it waits for.

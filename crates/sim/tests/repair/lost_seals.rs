@@ -50,11 +50,19 @@ fn so_is_one_in_a_segment_that_has_been_rewritten() {
     cut_four_and_spoil_the_fifth(200_000, Loss::EndOfACopy);
 }
 
+/// Releases before 0.9.0 wrote no labels.
+#[test]
+#[should_panic(expected = "Refused(Interrupted)")]
+fn open_bug_b13_so_is_one_in_a_segment_that_an_earlier_release_has_rewritten() {
+    cut_four_and_spoil_the_fifth(200_000, Loss::EndOfAnUnlabelledCopy);
+}
+
 #[derive(PartialEq)]
 enum Loss {
     End,
     EndHeadAndBatch,
     EndOfACopy,
+    EndOfAnUnlabelledCopy,
 }
 
 fn cut_four_and_spoil_the_fifth(settle_ms: u64, loss: Loss) {
@@ -71,7 +79,8 @@ fn cut_four_and_spoil_the_fifth(settle_ms: u64, loss: Loss) {
         aged.decide();
     }
     aged.script.world.sleep(settle_ms);
-    for node in (1..5).filter(|_| loss == Loss::EndOfACopy) {
+    let is_a_copy = matches!(loss, Loss::EndOfACopy | Loss::EndOfAnUnlabelledCopy);
+    for node in (1..5).filter(|_| is_a_copy) {
         aged.script.world.kill(node);
         aged.cut_after(node, signature.bare(), 0);
         aged.script.start(&[node]);
@@ -81,6 +90,12 @@ fn cut_four_and_spoil_the_fifth(settle_ms: u64, loss: Loss) {
     aged.spoil(0, "log", signature.bare());
     for node in 1..5 {
         let path = aged.cut_after(node, signature.bare(), 5000);
+        if loss == Loss::EndOfAnUnlabelledCopy {
+            let (file, bytes) = (aged.disk(node).open(&path).unwrap(), aged.contents(node, &path));
+            for (at, _) in bytes.windows(4).enumerate().filter(|(_, it)| it == b"QRTL") {
+                file.write_at(at as u64, &[0; 32]).and_then(|()| file.sync()).unwrap();
+            }
+        }
         if loss == Loss::EndHeadAndBatch {
             let file = aged.disk(node).open(&path).unwrap();
             let (bytes, mark) = (aged.contents(node, &path), in_lost_batch.signature.bare());

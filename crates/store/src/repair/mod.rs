@@ -13,7 +13,7 @@ pub use inspection::{Finding, Inspection};
 pub use mending::{CheckpointRepair, Repair, Repaired};
 pub use scrubber::{Scrub, Scrubber};
 pub(crate) use want::Source;
-pub use want::{Loan, Lost, Supply, Want};
+pub use want::{Finality, Loan, Lost, Supply, Want};
 
 /// About what one job reads or writes, so that checkpoints never wait long for the lane.
 pub const STEP_BYTES: u64 = 1 << 20;

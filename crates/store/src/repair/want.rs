@@ -69,7 +69,16 @@ pub enum Supply {
     /// Its own copy is damaged too.
     Damaged,
     /// Its log has another entry at that index, for good. See [`Loan::of_final_entries`].
-    Superseded,
+    Superseded(Finality),
+}
+
+/// Why a lender takes its entries for final.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finality {
+    /// It knows that its disk is no old copy.
+    Sure,
+    /// Its disk, which may be an old copy, has recorded their commit in this term.
+    RecordedIn(u64),
 }
 
 impl Supply {
@@ -83,7 +92,7 @@ impl Supply {
             | Self::State(_)
             | Self::Records { .. }
             | Self::Later
-            | Self::Superseded => false,
+            | Self::Superseded(_) => false,
         }
     }
 
@@ -95,7 +104,7 @@ impl Supply {
             | Self::State(bytes)
             | Self::Records { records: bytes, .. } => bytes.len(),
             Self::History(piece) => piece.size(),
-            Self::Later | Self::Absent | Self::Damaged | Self::Superseded => 0,
+            Self::Later | Self::Absent | Self::Damaged | Self::Superseded(_) => 0,
         }
     }
 }
@@ -169,7 +178,7 @@ pub struct Loan(pub(crate) Snapshot, pub(crate) Source);
 pub(crate) enum Source {
     AtHand(Supply),
     History(Loanable),
-    Entries { wanted: Range<u64>, checksum: Option<u32>, are_final: bool },
+    Entries { wanted: Range<u64>, checksum: Option<u32>, finality: Option<Finality> },
     AnyOf(Range<u64>),
     Checkpoint { file: CheckpointFile, chunk: u64 },
     Archive { lost: Lost, as_of: u64 },
@@ -177,9 +186,9 @@ pub(crate) enum Source {
 
 impl Loan {
     /// For a caller that knows that the wanted entries will never be replaced here.
-    pub fn of_final_entries(mut self) -> Self {
-        if let Source::Entries { are_final, .. } = &mut self.1 {
-            *are_final = true;
+    pub fn of_final_entries(mut self, why: Finality) -> Self {
+        if let Source::Entries { finality, .. } = &mut self.1 {
+            *finality = Some(why);
         }
         self
     }
@@ -190,8 +199,8 @@ impl Loan {
         let supply = match source {
             Source::AtHand(supply) => Ok(supply),
             Source::History(piece) => piece.read(&snapshot),
-            Source::Entries { wanted, checksum, are_final } => {
-                lend_entries(&snapshot, wanted, checksum, are_final)
+            Source::Entries { wanted, checksum, finality } => {
+                lend_entries(&snapshot, wanted, checksum, finality)
             }
             Source::AnyOf(wanted) => Ok(lend_any(&snapshot, wanted)),
             Source::Checkpoint { file, chunk } => lend_chunk(&snapshot.dir, file, chunk),
@@ -205,7 +214,7 @@ fn lend_entries(
     snapshot: &Snapshot,
     wanted: Range<u64>,
     sum: Option<u32>,
-    are_final: bool,
+    finality: Option<Finality>,
 ) -> Result<Supply, Error> {
     if wanted.is_empty() || !snapshot.entries.indexes.contains(&wanted.start) {
         return Ok(Supply::Absent);
@@ -215,8 +224,7 @@ fn lend_entries(
     let is_it = sum.is_none_or(|sum| checksum(&entries[0], place) as u32 == sum);
     Ok(match is_it {
         true => Supply::Entries(entries),
-        false if are_final => Supply::Superseded,
-        false => Supply::Absent,
+        false => finality.map_or(Supply::Absent, Supply::Superseded),
     })
 }
 

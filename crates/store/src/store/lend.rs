@@ -12,13 +12,11 @@ impl Store {
         let absent = Source::AtHand(Supply::Absent);
         let Some(group) = self.group(id) else { return Loan(self.snapshot(id), absent) };
         let source = match *want {
-            Want::Entry { checksum, .. } => Source::Entries {
-                wanted: want.entries(),
-                checksum: Some(checksum),
-                are_final: false,
-            },
+            Want::Entry { checksum, .. } => {
+                Source::Entries { wanted: want.entries(), checksum: Some(checksum), finality: None }
+            }
             Want::Entries { .. } => {
-                Source::Entries { wanted: want.entries(), checksum: None, are_final: false }
+                Source::Entries { wanted: want.entries(), checksum: None, finality: None }
             }
             Want::AnyOf { .. } => Source::AnyOf(want.entries()),
             Want::Checkpoint { index, chunk } => {

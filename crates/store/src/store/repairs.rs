@@ -128,7 +128,7 @@ impl Store {
         if matches!(supply, Supply::Records { as_of, .. } if as_of > self.last_index(group))
             || matches!(
                 supply,
-                Supply::Absent | Supply::Damaged | Supply::Later | Supply::Superseded
+                Supply::Absent | Supply::Damaged | Supply::Later | Supply::Superseded(_)
             )
         {
             return false;

@@ -68,6 +68,26 @@ fn damage_to_the_last_batch_of_a_store_without_twins_is_noticed() {
     assert!(!is_dropped, "it passed for a torn write");
 }
 
+/// A store from before 0.4.0 that never had that batch holds the same bytes.
+#[test]
+#[should_panic(expected = "open bug B11")]
+fn so_is_a_last_batch_that_has_become_zeros() {
+    let disk = SimDisk::new(1);
+    let mut store = open(&disk);
+    fill(&mut store, 1, 3);
+    let file = disk.open(&files_ending(&disk, ".log")[0]).unwrap();
+    let mut earlier = vec![0; file.size().unwrap() as usize];
+    file.read_at(0, &mut earlier).unwrap();
+    store.append(1, 4, &entry(4));
+    store.flush().unwrap();
+    drop(store);
+    remove_twins(&disk);
+    earlier.resize(file.size().unwrap() as usize, 0);
+    file.write_at(0, &earlier).and_then(|()| file.sync()).unwrap();
+    let is_dropped = try_open(&disk).is_ok_and(|(store, _)| store.last_index(1) == 3);
+    assert!(!is_dropped, "open bug B11: it passed for an older disk");
+}
+
 #[test]
 fn a_batch_that_was_just_made_durable_is_not_taken_for_torn() {
     for last in 1..=20 {

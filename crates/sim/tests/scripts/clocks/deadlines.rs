@@ -372,3 +372,19 @@ fn items_expire_and_locks_open_while_most_running_clocks_are_right() {
         assert_eq!(script.outcome(up[0], &waiting), Ok(Outcome::Executed));
     }
 }
+
+/// The nodes see the same as when both were right, and one has fallen behind.
+#[test]
+#[should_panic(expected = "open bug M64")]
+fn a_clock_that_stays_fast_after_most_were_lets_in_no_deadline_past_the_longest_life() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    let too_long = script.sign_open(0, DEFAULT_MAX_LIFE_MS + 30_000);
+    script.cut_power(&shard[2..]);
+    script.skew(&shard[..2], 40_000);
+    script.world.sleep(3000);
+    script.skew(&shard[1..2], 0);
+    script.world.sleep(3000);
+    let answer = script.world.call(shard[0], too_long.request).map(outcome_of);
+    assert!(answer.is_err(), "open bug M64: {answer:?}");
+}
