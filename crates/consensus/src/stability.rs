@@ -73,7 +73,12 @@ impl Claims {
         self.unclaimed.get_or_insert(LOST);
     }
 
-    /// Whether that is so, and the replica has not caught up since.
+    /// What is left of them when the log is dropped though nothing is lost. An earlier loss still shows.
+    pub fn of_no_entries(&self) -> Self {
+        Self { unclaimed: self.are_lost().then_some(LOST), ..Self::default() }
+    }
+
+    /// Whether it has [said so](Self::lose), and the replica has not caught up since.
     pub(crate) fn are_lost(&self) -> bool {
         self.unclaimed == Some(LOST)
     }

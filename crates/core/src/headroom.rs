@@ -59,6 +59,11 @@ impl Headroom {
         self.allowance < 5 * self.kept / 2
     }
 
+    /// What checkpoints may take. The rest is for those entries too.
+    pub fn for_checkpoints(&self) -> u64 {
+        self.allowance.saturating_sub(self.kept / 4)
+    }
+
     pub fn is_reached(&self) -> bool {
         self.refused.is_some()
     }

@@ -10,7 +10,25 @@
 
 **Cost.** Votes stop 20 MiB sooner, of a reserve of 256, so their decisions may expire.
 
-**What is still open.** We first took votes for the whole cause. But a simulated shard with 4,000 open decisions and a headroom of 256 KiB stays full with no vote at all. It writes about 600 kB, which we take for a checkpoint of those decisions, and did not trace.
-A trim needs a checkpoint, so they cannot simply be stopped. Holding back one that would reach the headroom has not been tried. The leader also knows only its own last room, and not that of its followers.
+**Test.** `votes_leave_the_room_in_which_full_disks_free_themselves` in [`full_disks.rs`](../../../crates/sim/tests/scripts/full_disks.rs).
 
-**Tests.** `votes_leave_the_room_in_which_full_disks_free_themselves` in [`full_disks.rs`](../../../crates/sim/tests/scripts/full_disks.rs). The one after it is expected to fail.
+## Checkpoints and expiries did too
+
+We first took votes for the whole cause. But a simulated shard with 4,000 open decisions, and 512 KiB above its headroom, stayed full with no vote at all. Two checkpoints of 309 kB took the room. They freed nothing, since the open decisions kept the log after them.
+
+| Try | Result |
+|---|---|
+| A checkpoint may take half of the room | Still full. The one that archives the decisions is what frees the log, and it did not fit |
+| It may take nearly all, but must leave room to archive what is open | Still full. Each deadline brought an entry and a mark, which came to 540 kB |
+| **That, and expiries gather for 2 s** | They took 30 kB. The disks were free one retention after the last deadline |
+
+A node with a low disk works out which of its shards' checkpoints fit together, the smallest first. From level 7 it tells its peers that, and whether it has room for votes, since a leader often has more room than its followers.
+Below that level a leader takes a low follower to be like itself.
+
+**Tests.** `full_disks_free_themselves_however_many_decisions_are_open` was expected to fail, and passes unchanged. `a_leader_with_room_leaves_its_followers_the_last_of_theirs` is new.
+
+**Cost.** A new message between peers. While a checkpoint waits, ended items stay in memory, and an ended proposal keeps its place. An expiry that nobody asks about can come 2 s late.
+
+**What is still open.** A decision takes about 64 bytes in the archive, and is counted as 96. If the room does not hold that for all that were open, and they keep all the log that could be freed, the shard takes no decisions until it is given room.
+It now goes on reading and rotating. With the default reserve that takes over 60,000 such decisions on one node. `full_disks_free_themselves_with_no_room_to_archive_the_decisions_that_keep_their_log` is expected to fail.
+The node could hold more in `spare/` as more decisions are open, or drop old checkpoints first. Neither was built.

@@ -2,17 +2,20 @@
 //!
 //! A replica normally trims as it applies the entries that say so. One that is far behind, or has reached
 //! its [headroom](crate::headroom), may never get that far. So its leader tells it what has expired.
+//! And it tells its leader what it has no room for, since nothing expires once a quorum is full.
 
 use super::Core;
 use crate::Stop;
 use crate::disk::LogDisk;
 use crate::frame::Message;
 use crate::host::Host;
-use crate::shard::{Group, Shards};
+use crate::shard::{Group, Shard, Shards, drop_expired_log};
 use crate::stop::unless_damaged;
 use quorate_consensus::Entry;
 use quorate_consensus::message::{Body, Content};
 use quorate_protocol::NodeId;
+use quorate_shard::Shortage;
+use std::collections::BTreeSet;
 
 pub(super) fn tell_what_has_expired(host: &mut Host, shards: &Shards) {
     for shard in shards.values().filter(|it| it.serves() && it.state().forgotten_before() > 0) {
@@ -24,6 +27,31 @@ pub(super) fn tell_what_has_expired(host: &mut Host, shards: &Shards) {
         let members = shard.raft().membership().into_iter().flat_map(|it| it.members());
         for follower in members.filter(|node| host.peers.disk_is_low(*node)) {
             host.outbox.send(follower, Message::Expired { group, stamps_before, entries_before });
+        }
+    }
+}
+
+/// Call it after each measurement of the disk.
+pub(super) fn tell_of_shortage(host: &mut Host, shards: &Shards) {
+    host.disk.shortage = Shortage::default();
+    if !host.disk.is_low {
+        return;
+    }
+    // All may come at once, so the smallest get what there is.
+    let mut sizes = Vec::from_iter(shards.iter().map(|(id, it)| (it.next_checkpoint_bytes(), *id)));
+    sizes.sort_unstable();
+    let mut left = Some(host.disk.headroom.for_checkpoints());
+    sizes.retain(|(bytes, _)| {
+        left = left.and_then(|left| left.checked_sub(*bytes));
+        left.is_none()
+    });
+    let for_checkpoints = sizes.into_iter().map(|(_, shard)| shard).collect();
+    host.disk.shortage = Shortage { for_votes: host.disk.headroom.is_near(), for_checkpoints };
+    // A follower without room hears no leader, and the next leader must know before it logs anything.
+    let groups = shards.values().filter_map(|it| it.raft().membership());
+    for node in BTreeSet::from_iter(groups.flat_map(|it| it.members())) {
+        if host.level >= 7 && node != host.id() {
+            host.outbox.send(node, Message::Shortage(host.disk.shortage.clone()));
         }
     }
 }
@@ -73,8 +101,9 @@ impl Core {
         if has_all_expired && self.host.disk.headroom.is_reached() {
             tracing::warn!(shard = group.shard, "this replica's log has expired; copying it anew");
             self.close(group.shard)?;
-            self.host.disk.store.drop_group(group.id());
-            return self.host_group(group).map(drop);
+            let left = drop_expired_log(&mut self.host.disk.store, group)?;
+            self.shards.insert(group.shard, Shard::open(&mut self.host, group, Some(&left))?);
+            return Ok(());
         }
         let trimmed = self.host.disk.store.trim(group.id(), stamps_before);
         unless_damaged(trimmed.map_err(Stop::from)).map(drop)

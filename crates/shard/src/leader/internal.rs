@@ -4,7 +4,7 @@ use super::gate::Gate;
 use super::service_clock::{Probe, ServiceClock};
 use crate::replicated::Replicated;
 use crate::state::{Command, PARTS_OF_RETENTION};
-use crate::{Context, Effect};
+use crate::{Context, Effect, Shortage};
 use quorate_consensus::Index;
 use quorate_protocol::fleet::RosterReceipt;
 use quorate_protocol::ledger::Ballot;
@@ -26,6 +26,8 @@ const MIN_AGE_STEP_MS: u64 = 1000;
 const MIN_LOCK_STEP_MS: u64 = 50;
 /// How long most clocks must stay behind the log's time before it is set back.
 const BEHIND_FOR_MS: u64 = 1000;
+/// Disks that take no votes have no room for an entry at each deadline either, so expiries gather for this long.
+const SPARING_EXPIRY_MS: u64 = 2000;
 
 #[derive(Default)]
 pub(super) struct InternalCommands {
@@ -107,9 +109,8 @@ impl InternalCommands {
         if self.has_time_been_ahead(cx, shard) {
             commands.push(Command::SetTimeBack);
         }
-        let wants_checkpoint = shard.checkpoints.is_due(cx, &shard.state)
-            || shard.state.holds_many_executed() && shard.checkpoints.are_stored();
-        let expires = shard.state.next_deadline().is_some_and(|it| it <= shard.time_reached(cx));
+        let wants_checkpoint = wants_checkpoint(cx, shard);
+        let expires = wants_expiry(cx, shard);
         (!commands.is_empty() || wants_checkpoint || expires || shard.owes_tick())
             .then_some(Due { commands, wants_checkpoint })
     }
@@ -210,6 +211,20 @@ impl InternalCommands {
         self.behind_since = shard.is_time_ahead(cx).then(|| self.behind_since.unwrap_or(now));
         self.behind_since.is_some_and(|since| now >= since + BEHIND_FOR_MS)
     }
+}
+
+fn wants_expiry(cx: &Context<'_>, shard: &Replicated) -> bool {
+    let late_ms = shard.state.next_deadline().and_then(|it| shard.time_reached(cx).checked_sub(it));
+    let is_spent = || cx.is_short(shard.raft.membership(), |it| it.for_votes);
+    late_ms.is_some_and(|late_ms| late_ms >= SPARING_EXPIRY_MS || !is_spent())
+}
+
+/// One that does not fit waits until the retention has dropped what the earlier ones let go.
+fn wants_checkpoint(cx: &Context<'_>, shard: &Replicated) -> bool {
+    let is_due = shard.checkpoints.is_due(cx, &shard.state)
+        || shard.state.holds_many_executed() && shard.checkpoints.are_stored();
+    let lacks = |it: &Shortage| it.for_checkpoints.contains(&shard.group.shard);
+    is_due && !cx.is_short(shard.raft.membership(), lacks)
 }
 
 /// Its ledger holds the roster.

@@ -65,6 +65,48 @@ fn a_node_that_returns_drops_what_has_expired_to_make_room_for_what_it_missed() 
     assert!(took_ms < 10_000 && script.used_bytes(2) > 40 * MIB, "{took_ms} ms");
 }
 
+/// Two of five drop their logs, and so many others are wiped before those two have a new one.
+/// Returns whether the shard then tells of a loss.
+fn tells_of_a_loss_beside_expired_logs(wiped: usize, power_fails: bool) -> bool {
+    let mut scenario = Scenario { retention_ms: Some(10_000), ..Scenario::calm(9, 5, 1) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.disk_reserve_bytes) = (1000, 2 * MIB);
+    let mut script = Script::new(scenario);
+    let replicas = script.replicas(0);
+    let (others, full) = replicas.split_at(3);
+    full.iter().for_each(|node| script.set_room(*node, 3 * MIB));
+    script.load_for(others[0], 1);
+    full.iter().for_each(|node| script.set_room(*node, MIB / 8));
+    let is_empty = |script: &Script, node| {
+        script.world.core(node).unwrap().replicas().all(|(_, raft)| raft.last_index() == 0)
+    };
+    let deadline = script.world.now() + 60_000;
+    while !full.iter().all(|node| is_empty(&script, *node)) {
+        assert!(script.world.now() < deadline, "they never dropped their logs");
+        // Another program takes what their trims free.
+        full.iter().for_each(|node| script.set_room(*node, MIB / 8));
+        script.world.sleep(1);
+    }
+    script.cut_power(&others[..wiped]);
+    full.iter().for_each(|node| script.set_room(*node, 1000 * MIB));
+    script.world.sleep(300);
+    assert!(full.iter().all(|node| is_empty(&script, *node)));
+    if power_fails {
+        script.cut_power(&replicas[wiped..]);
+        script.start(&replicas[wiped..]);
+    }
+    script.wipe_disks(&others[..wiped]);
+    script.start(&others[..wiped]);
+    script.gaps(others[0]).iter().any(|gap| gap.cause == GapCause::Loss)
+}
+
+#[test]
+fn a_log_that_was_dropped_because_it_had_expired_is_no_lost_disk() {
+    for power_fails in [false, true] {
+        let told = [1, 2, 3].map(|wiped| tells_of_a_loss_beside_expired_logs(wiped, power_fails));
+        assert_eq!(told, [false, false, true], "the power fails: {power_fails}");
+    }
+}
+
 #[test]
 fn decisions_are_refused_before_a_disk_fills_that_the_quorum_needs() {
     let (mut script, [leader, dead, small]) = keeping(10_000);
@@ -113,14 +155,41 @@ fn votes_leave_the_room_in_which_full_disks_free_themselves() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M63")]
 fn full_disks_free_themselves_however_many_decisions_are_open() {
     let (mut script, nodes @ [leader, ..]) = keeping(40_000);
     (0..4000).for_each(|_| drop(script.open(leader, 200_000)));
     script.take_their_room(nodes);
     script.world.sleep(400_000);
     let is_free = nodes.iter().all(|it| !script.world.metrics(*it).unwrap().disk_low);
-    assert!(is_free, "open bug M63: the disks stay full");
+    assert!(is_free, "the disks stay full");
+    script.approved(leader);
+}
+
+#[test]
+fn a_leader_with_room_leaves_its_followers_the_last_of_theirs() {
+    let (mut script, nodes @ [leader, ..]) = keeping(40_000);
+    let items = Vec::from_iter((0..4000).map(|_| script.open(leader, 200_000)));
+    script.load_for(leader, 10);
+    nodes[1..].iter().for_each(|node| script.set_room(*node, 3 * MIB / 4));
+    script.world.sleep(10_000);
+    let answer = script.world.call(leader, items[0].vote(Choice::Approve));
+    assert!(matches!(answer, Err(Failure::Unknown(Unknown::DiskFull { .. }))), "{answer:?}");
+    assert_eq!(script.outcome(leader, &items[0]), Ok(Outcome::Open));
+    let rotation = script.propose(leader, |_| ());
+    assert_eq!(script.send(leader, rotation.vote(Choice::Approve)), Ok(Outcome::Executed));
+    script.world.sleep(400_000);
+    script.open(leader, 2000);
+}
+
+#[test]
+#[should_panic(expected = "open bug M63: ")]
+fn full_disks_free_themselves_with_no_room_to_archive_the_decisions_that_keep_their_log() {
+    let (mut script, nodes @ [leader, ..]) = keeping(40_000);
+    (0..8000).for_each(|_| drop(script.open(leader, 200_000)));
+    script.take_their_room(nodes);
+    script.world.sleep(400_000);
+    script.rotate(leader);
+    assert!(script.takes(leader, 10), "open bug M63: the disks stay full");
 }
 
 impl Script {
