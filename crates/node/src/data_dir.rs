@@ -28,6 +28,8 @@ const BLANK: &str = "blank";
 const NEW: &str = "new";
 /// Begins the name of an empty file, whose name tells this directory from any other that its node has had.
 const ID: &str = "id-";
+/// Holds an operator's word that this is the node's own directory, as the number of the node's last start.
+const TRUSTED: &str = "trusted";
 const FIRST_FORMAT_WITH_TWINS: Level = 4;
 
 /// Whether no node has claimed the directory.
@@ -136,6 +138,23 @@ pub fn last_written(dir: &Path) -> Result<Option<SystemTime>> {
     Ok(last)
 }
 
+/// Whether a node has caught up on it at some time. It need not be open.
+pub fn is_filled(dir: &Path) -> Result<bool> {
+    Ok(!lacks_ledgers(dir)? && !is_blank(dir)?)
+}
+
+/// Has the start after `last_start` take the directory for its own. It needs no lock, since a pod cannot be
+/// entered while its node is stopped.
+pub fn mark_trusted(dir: &Path, last_start: u64) -> Result<()> {
+    private::write(&dir.join(TRUSTED), &last_start.to_string())
+}
+
+pub fn is_trusted(dir: &Path, last_start: u64) -> Result<bool> {
+    let path = dir.join(TRUSTED);
+    let read = || fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
+    Ok(exists(&path)? && read()? == last_start.to_string().as_bytes())
+}
+
 /// From now on the directory counts as empty.
 pub fn mark_blank(dir: &Path) -> Result<()> {
     private::write(&dir.join(BLANK), "")
@@ -159,6 +178,7 @@ fn remove_mark(dir: &Path, mark: &str) -> Result<()> {
 /// Call this only once the list of peers has any loss of data, since it hides that from the next start.
 pub fn mark_opened(dir: &Path) -> Result<()> {
     remove_mark(dir, NEW)?;
+    remove_mark(dir, TRUSTED)?;
     let store = dir.join(WITNESS_STORE);
     fs::create_dir_all(&store)?;
     if has_own_file(&store)? {

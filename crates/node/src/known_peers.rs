@@ -27,6 +27,7 @@ const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const COARSEST_DATES: Duration = Duration::from_secs(2);
 /// No directory has this id.
 const FORGOTTEN: &str = "forgotten";
+const KEEP_THE_LIST: &str = "Set `peers_file` to a writable place that nothing else writes";
 pub const MUST_NOTE_DIRECTORY: &str =
     "this node has another data directory than before, and must note that in its list of peers";
 
@@ -114,6 +115,9 @@ pub struct KnownPeers {
     /// That of the one on which it runs.
     #[serde(skip)]
     directory: Option<String>,
+    /// An operator has said that this directory is its own.
+    #[serde(skip)]
+    is_trusted: bool,
     /// When the file that it was loaded from had been written.
     #[serde(skip)]
     file_date: Option<SystemTime>,
@@ -155,6 +159,7 @@ impl KnownPeers {
             is_blank: false,
             own_directory: None,
             directory: None,
+            is_trusted: false,
             file_date: None,
             is_accepted: false,
             is_successor: false,
@@ -197,19 +202,35 @@ impl KnownPeers {
 
     /// For a start on this data directory.
     ///
-    /// A list that is missing or damaged cannot tell the node's disk from a copy under its mount point. So none
-    /// counts. One that says that the node has never run takes any, since some nodes find it so at every start.
+    /// If the list cannot tell the node's disk from a copy under its mount point, no directory counts
+    /// without an operator's word.
     pub fn running_on(mut self, dir: &Path) -> Result<Self> {
         let id = data_dir::id(dir)?;
-        if !self.has_started && self.is_blank
-            || self.has_missed_the_last_start(dir)? && data_dir::mark_blank(dir).is_err()
-        {
+        if self.may_have_had_other_directories() || self.has_missed_the_last_start(dir)? {
             self.own_directory = Some(FORGOTTEN.into());
         }
+        self.is_trusted = data_dir::is_trusted(dir, self.last_start)?;
         Ok(Self { directory: id.or_else(|| data_dir::draw_id(dir)), ..self })
     }
 
-    /// The lists of 0.8.0 name no directory. But each start of that release wrote to the one that it had.
+    /// Besides one that is missing or damaged, a list of 0.8.0 names no directory. But it tells of any start on
+    /// an empty one, and only such a start leaves a copy.
+    fn may_have_had_other_directories(&self) -> bool {
+        self.own_directory.is_none() && (self.is_blank || self.has_lost_data)
+    }
+
+    /// Refuses an operator's word for a directory that this list knows to be wrong.
+    pub fn check_may_be_own(&self, dir: &Path) -> Result<()> {
+        let found = Self { directory: data_dir::id(dir)?, ..self.clone() };
+        ensure!(
+            data_dir::is_filled(dir)? && !found.has_another_directory(),
+            "this node did not last catch up on {}. Mount its disk, or else see --accept-empty",
+            dir.display()
+        );
+        Ok(())
+    }
+
+    /// It is for a list that has forgotten a loss under 0.8.0. Each start of that release wrote to its directory.
     /// The start's number may be ahead of its time, and so may the date of a list that was copied.
     fn has_missed_the_last_start(&self, dir: &Path) -> Result<bool> {
         if self.own_directory.is_some() || self.is_blank || !self.has_started {
@@ -269,7 +290,16 @@ impl KnownPeers {
              what the fleet has acknowledged since, so run that release, or restore a backup",
             path.display()
         );
+        ensure!(
+            self.has_started || self.is_blank || self.is_trusted || found != Contents::Ledgers,
+            "{} says that this node has never run, but its data directory has been used. A list that does \
+             not last cannot tell the disk from an old copy. {KEEP_THE_LIST}, delete this copy, and start the node",
+            path.display()
+        );
         let before = self.clone();
+        if self.is_trusted && found == Contents::Ledgers && !self.has_another_directory() {
+            self.adopt_directory();
+        }
         self.data_format = self.data_format.max(OLDEST_LEVEL);
         self.is_blank = match found {
             Contents::New => self.has_started || self.is_blank,
@@ -286,6 +316,11 @@ impl KnownPeers {
             self.note_loss(path)?;
         } else if self.has_another_directory() {
             self.save(path).context(MUST_NOTE_DIRECTORY)?;
+        } else if !before.has_started && !self.is_blank {
+            let why = format!(
+                "this node must note its data directory. {KEEP_THE_LIST}, and move the list there"
+            );
+            self.save(path).context(why)?;
         } else if *self != before {
             self.save_or_warn(path);
         }
@@ -432,8 +467,9 @@ fn a_start_is_refused_if_it_would_hide_a_loss_that_cannot_be_saved() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("missing/node.peers.json");
     let mut known = KnownPeers::none(Hash::ZERO, 3);
-    known.note_start(&path, Contents::New, LEVEL).expect("a first start has lost nothing");
-    known.note_start(&path, Contents::Ledgers, LEVEL).expect("nor has one that finds its data");
+    assert!(known.clone().note_start(&path, Contents::New, LEVEL).is_err(), "no list would last");
+    known.note_start(&dir.path().join("first"), Contents::New, LEVEL).unwrap();
+    known.note_start(&path, Contents::Ledgers, LEVEL).expect("it has found its data");
     assert!(known.note_start(&path, Contents::Lost, LEVEL).is_err());
 }
 

@@ -53,7 +53,7 @@ A node that has no such file, and cannot write one, is blank at every start, so 
 **Test.** `copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone` was expected to fail.
 
 **What that broke.** At first a fresh copy of the founding's list trusted no directory that had an id either. A model tester showed that a node with a read-only list then exited at its second start, and that a fleet whose lists are deployed anew waited after every restart. Release 0.8.0 runs both, so I took that part back.
-Such nodes can therefore still take old copies for their disks. Only refusing to run without a lasting list would close that. `nodes_that_keep_no_list_of_peers_come_back_from_a_power_cut` guards the first, and `nodes_that_keep_no_list_of_peers_do_not_take_old_copies` is expected to fail.
+Such nodes could therefore still take old copies for their disks, until the last fix below.
 
 ## A fourth case: the first start after 0.8.0
 
@@ -65,7 +65,31 @@ I first wrote here that nothing could tell a copy from the disk then. That was w
 
 **Cost.** An upgrade that also puts back old copies of half a shard's disks, with their dates, takes `--accept-empty`.
 
-**Left.** A copy still passes if its files are dated after that start, as when the clock has been set back since. So does one of a node that was blank at its last start under 0.8.0.
+**Left at that time.** A copy still passes if its files are dated after that start, as when the clock has been set back since. So does one of a node that was blank at its last start under 0.8.0.
 The node then has the same files as one on its true disk, which was stopped just after that start. Waiting is no way out, since it would stop every such upgrade, and the operator's way on would record a loss in every shard.
 
-**Tests.** `nor_do_they_count_in_the_first_start_after_the_last_release`. `nor_do_they_count_then_if_their_dates_are_wrong` is expected to fail.
+**Tests.** `nor_do_they_count_in_the_first_start_after_the_last_release`.
+
+## The last fix: refuse a list that does not last, and take an operator's word
+
+A second reader, a model, did not accept that the third and fourth cases had no fix. What had blocked both was that the only way on from a wait, `--accept-empty`, records a loss.
+
+**Fix.**
+
+- A first start must be able to write the list. A list that says that the node has never run is refused beside a used directory.
+- A list of 0.8.0 says whether the node has ever started empty, and only such a start leaves a copy. If it has, no directory counts, whatever its dates. If it has not, the node has had one directory, and an upgrade that stops the whole fleet needs no operator.
+- `--trust-disk` is the operator's word that a directory is the disk. It holds for one start, and is refused for a directory that is empty or that the list knows to be another.
+- A blank replica no longer marks its log as lost. It wins no election while that could matter, and the mark would have outlived the word.
+
+| Option, weighed by reading | Verdict |
+|---|---|
+| Count a node with a fresh list as blank | It is safe, but the operator would first learn of it in a power cut. A refusal shows at the first restart |
+| Every node waits in its first start after 0.8.0 | It closes what is left below. But every fleet of one or two replicas, every local cluster and every upgrade from 0.7.0 would need the word, as would a power cut during any upgrade |
+| Match a file that only a start writes to the start's number | A run of 0.8.0 showed that there is no such file |
+| Put the word into the list, under the directory's lock | A pod cannot be entered while its node is stopped. So it is a file in the directory |
+
+**Cost.** A node whose list is read-only or deployed anew, which 0.8.0 ran, no longer starts. If half a shard's nodes have ever been refilled or revived, and all make their first start after 0.8.0 together, they need `--trust-disk`.
+
+**Left.** A list that was deleted or deployed anew under 0.8.0 has forgotten the refill. In the first start after that release, only the dates then tell, so a copy that is dated after the last start passes. Such a node has the same files as one on its only disk. Deleting its list in its upgrade makes it wait.
+
+**Tests.** `nor_do_they_count_then_if_their_dates_are_wrong` and `nodes_that_keep_no_list_of_peers_do_not_take_old_copies` were expected to fail. Both now also take the way out. `nor_do_they_count_if_the_last_release_had_also_lost_its_lists` is expected to fail.

@@ -102,15 +102,49 @@ impl Network {
         (network, committees)
     }
 
-    /// The same, with the lists of peers as 0.8.0 writes them, and copies whose files have this `date`.
+    fn drop_from_list(&self, id: NodeId, removed: &str) {
+        let path = self.beside_data(id, "node.peers.json");
+        let text = fs::read_to_string(&path).unwrap();
+        let mut list: serde_json::Map<_, _> = checked::open(&text).unwrap().value;
+        list.remove(removed).unwrap();
+        fs::write(path, checked::seal(&list)).unwrap();
+    }
+
+    /// What `quorate node` says as it fails.
+    fn refusal(&self, id: NodeId, option: &str) -> String {
+        let line = format!("! timeout 60 \"$0\" node --config nodes/{id}/node.toml {option} 2>&1");
+        run("sh", &["-c", &line, BINARY], self.dir.path())
+    }
+
+    fn trust_disk(&self, id: NodeId) {
+        self.quorate(&format!("node --config nodes/{id}/node.toml --trust-disk"));
+    }
+
+    /// The second start finds the lists that the first has written.
+    fn wait_on_copies_and_go_on_with_disks(&self, committees: &[Committee]) {
+        for _ in 0..2 {
+            self.start_and_wait_for_an_operator(committees);
+            self.kill(0..3);
+        }
+        (0..3).for_each(|id| self.swap_data(id, "disk", "mount-point"));
+        self.start_and_wait_for_an_operator(committees);
+        assert!(self.quorate("fleet status").contains("--trust-disk"));
+        for id in 0..3 {
+            self.trust_disk(id);
+            self.kill([id]);
+            self.cluster.start(id).unwrap();
+        }
+        self.heal();
+        self.check(committees);
+        // It would fail if a shard had recorded a loss.
+        self.quorate("audit export c0 --out c0.jsonl");
+    }
+
+    /// On old copies, with the lists of peers as 0.8.0 writes them, and files that have this `date`.
     fn on_copies_of_the_last_release(date: &str) -> (Self, Vec<Committee>) {
         let (network, committees) = Self::on_old_copies();
         for id in 0..3 {
-            let path = network.beside_data(id, "node.peers.json");
-            let text = fs::read_to_string(&path).unwrap();
-            let mut list: serde_json::Map<_, _> = checked::open(&text).unwrap().value;
-            list.remove("own_directory").unwrap();
-            fs::write(path, checked::seal(&list)).unwrap();
+            network.drop_from_list(id, "own_directory");
             run("find", &[".", "-exec", "touch", "-d", date, "{}", "+"], &network.data_dir(id));
         }
         (network, committees)
@@ -135,26 +169,41 @@ fn copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone() {
     network.check(&committees);
 }
 
+/// The lists have forgotten the refills, so only the dates tell.
 #[test]
 fn nor_do_they_count_in_the_first_start_after_the_last_release() {
     let (network, committees) = Network::on_copies_of_the_last_release("1 hour ago");
-    for _ in 0..2 {
-        network.start_and_wait_for_an_operator(&committees);
-        network.kill(0..3);
-    }
-    (0..3).for_each(|id| network.swap_data(id, "disk", "mount-point"));
-    network.heal();
-    network.check(&committees);
+    (0..3).for_each(|id| network.drop_from_list(id, "has_lost_data"));
+    network.wait_on_copies_and_go_on_with_disks(&committees);
 }
 
-/// What is left of E8. The clocks were fast when the copies were made.
+/// The clocks were fast when the copies were made.
+#[test]
+fn nor_do_they_count_then_if_their_dates_are_wrong() {
+    let (network, committees) = Network::on_copies_of_the_last_release("1 hour");
+    network.wait_on_copies_and_go_on_with_disks(&committees);
+}
+
+/// What is left of E8. The nodes have the same files as on their only disks.
 #[test]
 #[should_panic(expected = "open bug E8: ")]
-fn nor_do_they_count_then_if_their_dates_are_wrong() {
+fn nor_do_they_count_if_the_last_release_had_also_lost_its_lists() {
     let (network, _) = Network::on_copies_of_the_last_release("1 hour");
+    (0..3).for_each(|id| network.drop_from_list(id, "has_lost_data"));
     network.cluster.start_all().unwrap();
     let serving = network.cluster.wait_until_serving(PATIENCE);
     assert!(serving.is_err(), "open bug E8: the copies passed for the disks");
+}
+
+#[test]
+fn no_word_makes_a_disk_of_a_known_copy_or_an_empty_directory() {
+    let (network, _) = Network::on_old_copies();
+    fs::remove_file(network.beside_data(1, "node.peers.json")).unwrap();
+    fs::remove_dir_all(network.data_dir(1).join("witness")).unwrap();
+    for id in [0, 1] {
+        let said = network.refusal(id, "--trust-disk");
+        assert!(said.contains("did not last catch up on"), "{said}");
+    }
 }
 
 /// Node 1's disk alone does not prove that the last approval was committed.
@@ -208,22 +257,27 @@ impl Network {
 }
 
 #[test]
-fn nodes_that_keep_no_list_of_peers_come_back_from_a_power_cut() {
+fn nodes_that_keep_no_list_of_peers_come_back_from_a_power_cut_by_a_word_that_holds_once() {
     let network = Network::up(3, 3);
     let committees = network.found_committees();
-    network.kill(0..3);
-    network.reset_lists_of_peers();
-    network.heal();
-    network.check(&committees);
+    for _ in 0..2 {
+        network.kill(0..3);
+        network.reset_lists_of_peers();
+        assert!(network.refusal(0, "").contains("has never run"));
+        (0..3).for_each(|id| network.trust_disk(id));
+        network.heal();
+        network.check(&committees);
+    }
 }
 
-/// The price of that, which is also left of E8.
 #[test]
-#[should_panic(expected = "open bug E8: ")]
 fn nodes_that_keep_no_list_of_peers_do_not_take_old_copies() {
-    let (network, _) = Network::on_old_copies();
+    let (network, committees) = Network::on_old_copies();
     network.reset_lists_of_peers();
-    network.cluster.start_all().unwrap();
-    let serving = network.cluster.wait_until_serving(PATIENCE);
-    assert!(serving.is_err(), "open bug E8: the copies passed for the disks");
+    for id in 0..3 {
+        let said = network.refusal(id, "");
+        assert!(said.contains("delete this copy"), "{said}");
+        fs::remove_file(network.beside_data(id, "node.peers.json")).unwrap();
+    }
+    network.wait_on_copies_and_go_on_with_disks(&committees);
 }
