@@ -121,9 +121,9 @@ def _pardon(parent: Json, keys: list[str]) -> Json:
 
 
 def after_restore(parent: Json, epoch: Json) -> Json:
-    """A thaw pardons the reports that may be lost, and any other epoch carries that on."""
+    """The first rotation and each thaw pardon the loss, and any other epoch carries that on."""
     pardon = parent["config"].get("pardon")
-    if parent["config"]["frozen"] and not epoch["config"]["frozen"]:
+    if not pardon or (parent["config"]["frozen"] and not epoch["config"]["frozen"]):
         pardon = _pardon(parent, [LOST])
     return epoch | {"config": epoch["config"] | ({"pardon": pardon} if pardon else {})}
 

@@ -4,27 +4,7 @@ A model read this journal for what its fixes had left. [M32](bugs/m32-a-thief-wa
 
 ## M36: a restore loses a revocation
 
-Take two fleets with one backup. In the first a key is revoked after it, and in the second nothing happens. Both are restored, nobody proves an epoch, and a payer that saw nothing after the backup is told to pass the gap. Nodes and payer hold the same bytes in both, so they pay in both or in neither.
-
-Paying in neither is a way out, so **this is not shown to have no fix.** We tried it. One line in `is_revoking` holds every approval of a restored committee until it pardons `lost`, and the case then passes. But 12 other tests of restores failed and one hung, since the documented steps no longer lead to any payment. Every committee would need a rotation after a restore, and would wait out its time lock for it. A thief who has the rotation quorum could sign that pardon himself. Safety outranks those costs, so it should land, but there was no time to adapt the tests, the judges and the guide.
-
-The line is `|| self.may_have_lost_reports(self.live_in(slot).committee())`, in [`unfinished.rs`](../../crates/shard/src/state/reports/unfinished.rs). As it stands it would also hold an elder whose history is only trimmed, and a witness's answer would not show the hold. Of restores we ran only the tests of the executor and the guide. These are the 13, under `users::executor`:
-
-- `restores::a_hold_outlasts_a_restore_that_has_lost_its_revocation`
-- `restores::a_library_tells_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze_held`
-- `restores::a_restored_fleets_own_approval_with_a_number_from_before_from_now_is_paid`
-- `restores::a_strangers_approval_from_before_from_now_is_held_only_once_its_committee_is_chosen`
-- `restores::clocks::a_bookmark_that_fast_clocks_dated_skips_nothing_of_a_restored_fleet`
-- `restores::nothing_that_was_queued_is_paid_before_the_gap_of_a_restore_is_passed`
-- `restores::positions::after_a_restore_nothing_from_before_the_backup_comes_again`
-- `restores::positions::an_approval_on_a_branch_that_is_older_than_from_now_is_held_whichever_release_made_the_state`
-- `restores::what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore`
-- `skipped_references::a_skipped_reference_is_not_paid_when_it_is_opened_again_after_a_restore`
-- `state::a_release_excuses_no_other_key_once_a_restore_has_given_out_its_epoch_again`
-- `state::a_skip_warns_of_a_payment_that_a_restore_has_brought_again`
-- `state::an_approval_can_be_released_although_a_restore_has_lost_the_epoch_that_held_it`
-
-The rest of T15 is a case of this. Lists and inboxes pin nothing, and a Python program that saves no epoch forgets what it saw.
+This is [fixed](bugs/m36-a-restore-lost-a-revocation.md). The rest of T15 was a case of it. Lists and inboxes pin nothing, and a Python program that saves no epoch forgets what it saw.
 
 ## Y12: a machine goes back, with no restart
 

@@ -71,6 +71,12 @@ def propose(committee, *keys, **changes):
     )
 
 
+def pardon_the_loss(client, *keys):
+    vault = client.committee("vault")
+    next_epoch = vault.epoch.successor(vault.epoch.config, pardon=["fingerprint:" + "0" * 16])
+    approve(vault.propose(next_epoch, keys[0]), *keys).wait(30)
+
+
 def until_the_gap(watch):
     heard = []
     with pytest.raises(CursorExpired) as missed:
@@ -230,6 +236,7 @@ def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
         if release == "0.2.0":
             bookmark = bookmark.rpartition(".")[0]
     with restore(fleet) as client:
+        pardon_the_loss(client, alice, bob)
         new = [pay(client.committee("vault"), payload) for payload in (b"first", b"second")]
         pages = [next_page(client, bookmark, allow_gaps=True, from_now=release < "0.7.0")]
         while not pages[-1].caught_up:
@@ -276,6 +283,8 @@ def test_a_feed_stops_at_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze
         with client.feed(pinned="any", committee="vault") as feed:
             page = next(page for page in feed if page.held)
     with restore(fleet) as client:
+        assert client.committee("vault").decision(stolen.id).tally.clearance == "frozen"
+        pardon_the_loss(client, alice, bob)
         resumed = {"committee": "vault", "after": {0: page.bookmark}}
         with client.feed(pinned="any", **resumed) as feed:
             for _ in range(2):

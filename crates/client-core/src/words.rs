@@ -63,6 +63,10 @@ pub fn caveat(outcome: Outcome) -> &'static str {
     }
 }
 
+/// The way out of the hold of a [restore](quorate_protocol::reply::Revocation::Lost).
+pub const AFTER_A_RESTORE: &str = "once proving is closed, revoke again each key that was stolen, \
+    and then run `quorate rotation propose NAME --pardon lost`";
+
 /// Who says that which key is stolen.
 pub fn report(reported: &ReportedKey, live: &Epoch) -> String {
     if reported.key == Suspect::LOST {

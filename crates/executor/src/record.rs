@@ -1,5 +1,6 @@
 //! What an executor stores: small records, each under a key of its own.
 
+use quorate_client_core::words;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::stream::{Bookmark, Selection};
 use quorate_protocol::{EpochNumber, Id, Millis, Name, Reference, ShardId};
@@ -96,6 +97,7 @@ pub enum Obstacle {
     Unpinned,
     Frozen(EpochNumber),
     Revoking,
+    Restored,
     Failing(String),
     Slow,
 }
@@ -313,6 +315,7 @@ impl fmt::Display for Obstacle {
             Self::Revoking => f.write_str(
                 "waiting to revoke a key; if that proposal has ended, revoke or pardon the key",
             ),
+            Self::Restored => write!(f, "restored from a backup; {}", words::AFTER_A_RESTORE),
             Self::Failing(why) => f.write_str(why),
             Self::Slow => f.write_str("the program has taken over a second"),
         }

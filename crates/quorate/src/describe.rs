@@ -122,7 +122,9 @@ pub fn tally(tally: &Tally) -> String {
 pub fn hold(clearance: Clearance) -> Option<&'static str> {
     match clearance {
         Clearance::Clear => None,
-        Clearance::Frozen => Some("the committee is frozen or has yet to finish a revocation"),
+        Clearance::Frozen => Some(
+            "the committee is frozen, or has yet to finish a revocation or to pardon `lost` after a restore",
+        ),
         Clearance::Revoked => Some("it rests on a revoked key or on one that left in a freeze"),
     }
 }

@@ -160,7 +160,7 @@ pub struct Incident {
     freeze: bool,
     /// Open decisions again
     #[arg(long)]
-    unfreeze: bool,
+    pub unfreeze: bool,
 }
 
 impl Incident {

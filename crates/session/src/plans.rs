@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use quorate_client::Error;
 use quorate_client::plan::{Plan, Step, is_unchanged};
 use quorate_client::words::list;
+use quorate_protocol::reply::Revocation;
 use quorate_protocol::{
     Approved, Choice, Config, Epoch, Failure, Millis, Name, Refusal, Request, Suspect,
 };
@@ -54,10 +55,16 @@ impl Session {
             view => view?,
         };
         let (live, config) = (&view.epoch, wanted(view.epoch.config()).map_err(usage)?);
-        if is_unchanged(live.config(), &config) {
+        let ends_hold =
+            view.revocation == Some(Revocation::Lost) && pardon.contains(&Suspect::LOST);
+        if pardon.contains(&Suspect::LOST) {
+            // If its shard did not answer, it must not pass for one that needs no pardon.
+            Revocation::holds(view.revocation)?;
+        }
+        if is_unchanged(live.config(), &config) && !ends_hold {
             return Ok(None);
         }
-        let pardon = if live.config().frozen { pardon } else { &[] };
+        let pardon = if live.config().frozen || ends_hold { pardon } else { &[] };
         let next = self.successor(live, config, pardon).await?;
         review(live, &next).await?;
         let terms = self.terms(&view, None, LIFE_MS, signing).await?;

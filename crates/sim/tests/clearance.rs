@@ -9,7 +9,7 @@ use quorate_protocol::Clearance::{Clear, Frozen, Revoked};
 use quorate_protocol::reply::{Outcome, Tally};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
 use quorate_protocol::*;
-use quorate_sim::{Scenario, operator};
+use quorate_sim::{Backup, Scenario, operator};
 use script::Script;
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ use std::sync::Arc;
 struct Story {
     script: Script,
     nonces: u128,
-    is_revoking: bool,
+    revocation: Option<reply::Revocation>,
 }
 
 const THIEF: usize = 3;
@@ -49,7 +49,7 @@ impl Story {
     }
 
     fn of(scenario: Scenario) -> Self {
-        let mut story = Self { script: Script::new(scenario), nonces: 1 << 64, is_revoking: false };
+        let mut story = Self { script: Script::new(scenario), nonces: 1 << 64, revocation: None };
         let seated = Config::new([1, 2, THIEF].map(|who| operator(who).1).into(), 1);
         let last = story.prepare(0, seated, &[1, 2, THIEF]);
         story.script.execute(0, last);
@@ -72,7 +72,8 @@ impl Story {
     /// Returns the last of the votes, unsent.
     fn prepare(&mut self, node: NodeId, next: Config, voters: &[usize]) -> Request {
         let (live, proposer) = (self.script.epoch.clone(), operator(1).0);
-        let (next, terms) = (live.settling(next, None).unwrap().into(), self.terms(node));
+        let pardon = next.pardon.clone().filter(|it| it.epoch > live.number());
+        let (next, terms) = (live.settling(next, pardon).unwrap().into(), self.terms(node));
         let proposal = Proposal { next, proposer: proposer.public_key(), terms }.sign(proposer);
         let id = proposal.body.id();
         self.script.insist(node, Request::Propose(proposal.into())).unwrap();
@@ -88,6 +89,11 @@ impl Story {
         let mut next = self.script.epoch.config().clone();
         edit(&mut next);
         self.prepare(node, next, &[1, 2])
+    }
+
+    fn prepare_pardon(&mut self, key: Suspect) -> Request {
+        let pardon = Pardon::after(&self.script.epoch, [key], Nonce(self.nonces.to_be_bytes()));
+        self.prepare_edit(0, |it| it.pardon = pardon)
     }
 
     fn rotate(&mut self, node: NodeId, edit: impl FnOnce(&mut Config)) {
@@ -185,9 +191,8 @@ impl Story {
             other => panic!("{other:?}"),
         };
         let found = certificate.clearance(&self.script.epoch);
-        assert_eq!(found.map(|it| it.held_if(self.is_revoking)), Some(expected));
-        let revocation = self.is_revoking.then_some(reply::Revocation::Unfinished);
-        assert_eq!(self.script.view(0).revocation, revocation);
+        assert_eq!(found.map(|it| it.held_if(self.revocation.is_some())), Some(expected));
+        assert_eq!(self.script.view(0).revocation, self.revocation);
     }
 }
 
@@ -241,7 +246,7 @@ fn every_answer_holds_an_approval_while_a_revocation_waits_and_after_a_power_cut
         let last = story.prepare_edit(0, revoke_thief);
         story.expect(&loot, Clear);
         story.script.insist(0, last).unwrap();
-        story.is_revoking = true;
+        story.revocation = Some(reply::Revocation::Unfinished);
         let late = story.open(THIEF, THIEF);
         assert_eq!(story.approve(&late), Some(Frozen));
         for _ in 0..3 {
@@ -309,6 +314,51 @@ fn a_revocation_that_was_cut_short_before_the_upgrade_holds_approvals_after_it()
     script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
     script.world.sleep(5000);
     assert!(script.view(0).revocation.is_some(), "open bug M32: nothing is held");
+}
+
+#[test]
+fn a_restore_holds_every_approval_until_a_witnessed_pardon_and_no_witness_denies_that() {
+    use reply::Revocation::{Lost, Unknown};
+    let mut story = Story::new(9, 1000);
+    let loot = story.decide(THIEF, THIEF);
+    let backup = Backup::take(&mut story.script.world, 0).unwrap();
+    let (script, all) = (&mut story.script, Vec::from_iter(0..9));
+    script.cut_power(&all);
+    script.world.drop_frames();
+    all.iter().for_each(|node| script.world.machine(*node).disk.wipe());
+    backup.restore(&mut script.world, &[]);
+    script.start(&all);
+    assert_eq!(story.tally(loot.read()).clearance, Some(Frozen));
+    story.script.order(0, fleet::Order::CloseProving {}).unwrap();
+    story.script.world.sleep(5000);
+    story.revocation = Some(Lost);
+    story.expect(&loot, Frozen);
+
+    let shard = story.script.replicas(0);
+    let others = story.script.others(&shard);
+    story.script.cut_power(&shard);
+    assert_eq!(story.script.view(others[0]).revocation, Some(Unknown));
+    story.script.start(&shard);
+
+    let last = story.prepare_pardon(Suspect::LOST);
+    story.script.cut_power(&others);
+    for request in [last, loot.read()] {
+        let answer = story.script.world.call(shard[0], request);
+        assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
+    }
+    story.script.start(&others);
+    story.script.epoch = story.script.view(shard[0]).epoch;
+    story.revocation = None;
+    story.expect(&loot, Clear);
+
+    // The witnesses cannot tell this pardon from one that followed an earlier restore.
+    let script = &mut story.script;
+    script.world.draw_restore_id();
+    script.cut_power(&shard);
+    shard.iter().for_each(|node| script.world.machine(*node).disk.wipe());
+    script.start(&shard);
+    script.world.sleep(30_000);
+    assert_eq!(script.view(shard[0]).revocation, Some(Lost));
 }
 
 #[test]

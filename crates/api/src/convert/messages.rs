@@ -128,7 +128,7 @@ enumerations! {
     GenerationCause { Origin, Founding, Restart, TimeSetBack, Salvage, Rebuild, Wipe, Restore }
     GapCause { Retention, Loss, Restart }, else Loss {}
     Clearance { Clear, Frozen, Revoked }, else Frozen {}
-    Revocation { Unfinished, Unknown }, else Unfinished {}
+    Revocation { Unfinished, Unknown, Lost }, else Unfinished {}
 }
 
 structs! {

@@ -21,8 +21,10 @@ pub struct Word {
     pub hash: Hash,
     /// Whether it is frozen.
     pub is_frozen: bool,
-    /// Whether a revocation is [unfinished](Revocation::Unfinished).
+    /// Whether a revocation is [unfinished](Revocation::Unfinished), or may be lost.
     pub is_revoking: bool,
+    /// Whether it is the [latter](Revocation::Lost).
+    pub is_restored: bool,
     /// Its shard's, when it was read.
     pub generation: Generation,
     /// That generation's id. A lost generation may have had its number.
@@ -45,7 +47,8 @@ impl Word {
         let Live { generation, generation_id, revocation, .. } = read;
         let (number, hash) = (live.number(), live.hash());
         let (is_frozen, is_revoking) = (live.config().frozen, Revocation::holds(revocation)?);
-        Ok(Self { number, hash, is_frozen, is_revoking, generation, generation_id })
+        let is_restored = revocation == Some(Revocation::Lost);
+        Ok(Self { number, hash, is_frozen, is_revoking, is_restored, generation, generation_id })
     }
 
     /// Whether every approval must [wait for a thaw](Wait::Thaw).

@@ -380,6 +380,7 @@ fn report(manifest: &Manifest, later: &Later, has_closed_proving: bool) -> Strin
         text += &format!("  the credential {name} has a new token, in {TOKENS}/{name}\n");
     }
     text += "Decisions and proposals that had not ended by then read `interrupted`.\n\
+        A revocation may be lost, so each committee's approvals are held until it pardons `lost`.\n\
         Any other committee that rotated since is back at its old epoch, removed keys included. ";
     text + if has_closed_proving {
         "Proving is closed, so the fleet takes new requests from its first start. Start it only once the \

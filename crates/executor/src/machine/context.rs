@@ -175,7 +175,9 @@ impl Context {
     pub fn alike(&mut self, obstacle: &Option<Obstacle>) -> Option<&mut usize> {
         match obstacle.as_ref()? {
             Obstacle::Unpinned => Some(&mut self.census.unpinned),
-            Obstacle::Frozen(_) | Obstacle::Revoking => Some(&mut self.census.frozen),
+            Obstacle::Frozen(_) | Obstacle::Revoking | Obstacle::Restored => {
+                Some(&mut self.census.frozen)
+            }
             Obstacle::Failing(_) => Some(&mut self.census.failing),
             Obstacle::Slow => None,
         }

@@ -475,7 +475,9 @@ impl Lane {
         }
         if matches!(
             self.obstacle(),
-            Some(Obstacle::Unpinned | Obstacle::Frozen(_) | Obstacle::Revoking)
+            Some(
+                Obstacle::Unpinned | Obstacle::Frozen(_) | Obstacle::Revoking | Obstacle::Restored
+            )
         ) {
             self.set_obstacle(None, cx);
         }
@@ -734,5 +736,11 @@ impl Lane {
 
 /// For a word that holds every approval.
 fn obstacle_in(word: Word) -> Obstacle {
-    if word.is_frozen { Obstacle::Frozen(word.number) } else { Obstacle::Revoking }
+    if word.is_frozen {
+        Obstacle::Frozen(word.number)
+    } else if word.is_restored {
+        Obstacle::Restored
+    } else {
+        Obstacle::Revoking
+    }
 }

@@ -263,6 +263,7 @@ impl Service {
             hash: Hash([it.restores; 32]),
             is_frozen: it.frozen_since.is_some() && it.epoch.is_multiple_of(2),
             is_revoking: it.frozen_since.is_some() && !it.epoch.is_multiple_of(2),
+            is_restored: it.frozen_since.is_some() && it.epoch % 4 == 3,
             generation: generation(cuts),
             generation_id: Some(generation_id(cuts)),
         };

@@ -27,6 +27,8 @@ pub enum Revocation {
     Unfinished,
     /// There may be one. Only the shard can tell, and this answer is from the rest of the fleet.
     Unknown,
+    /// A restore may have lost one. It holds approvals until a rotation pardons `fingerprint:0000000000000000`.
+    Lost,
 }
 
 impl Revocation {

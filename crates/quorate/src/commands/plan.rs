@@ -28,14 +28,17 @@ pub struct Args {
     /// This member will not sign, and so is to propose nothing
     #[arg(long, value_name = "NAME", value_parser = edits::name)]
     away: Vec<Name>,
-    /// In each committee that thaws, say that this reported key was not stolen
-    #[arg(long, value_name = "KEY", value_parser = edits::suspect, requires = "unfreeze")]
+    /// In each committee that thaws, say that this reported key was not stolen. `lost` also ends the hold of a restore
+    #[arg(long, value_name = "KEY", value_parser = edits::suspect)]
     pardon: Vec<Suspect>,
     #[command(flatten)]
     incident: edits::Incident,
 }
 
 pub async fn run(session: &Session, args: Args) -> Result<()> {
+    if !args.incident.unfreeze && args.pardon.iter().any(|it| *it != Suspect::LOST) {
+        return Err(usage("--pardon needs --unfreeze, unless it is `--pardon lost`"));
+    }
     let opened = files::read_toml::<List>(&args.list)?.open(&edits::keys_beside(&args.list));
     let (people, layouts) = opened.map_err(usage).with_context(|| files::shown(&args.list))?;
     let compare = async |(name, layout): (&Name, _)| {

@@ -43,6 +43,7 @@ fn its_executor_keeps_its_floor_and_its_release_and_its_watch_the_invited_alarm(
     let pay =
         "executor --committee treasury --state executor.db --once --allow-gaps -- tee -a paid";
     super::restored::choose_anew(&desk, quorate, &format!("{quorate} {pay}"));
+    super::restored::pardon_the_loss(&desk, quorate);
     desk.exits(11, &format!("{quorate} {pay}"), "before --from-now");
     let paid = desk.read("paid");
     assert!(paid.lines().count() == 1 && paid.contains(&id("released")), "{paid}");

@@ -132,6 +132,7 @@ fn check_files(version: u32) {
         "{quorate} executor --committee treasury --state executor.db --once --allow-gaps -- tee -a paid"
     );
     choose_anew(&desk, quorate, &pay);
+    pardon_the_loss(&desk, quorate);
     // Such a release names no epoch by its hash, so after a restore it must be given again.
     desk.exits(11, &pay, "approvals are held");
     assert!(!desk.path("paid").exists());
@@ -158,6 +159,12 @@ pub fn restore(desk: &Desk) -> &'static str {
     desk.json(&format!("{quorate} fleet close-proving -k operator.key --timeout 60s"));
     desk.ok(&format!("{quorate} fleet status --healthy --wait 120s"));
     quorate
+}
+
+/// The step that ends the hold of a restore.
+pub fn pardon_the_loss(desk: &Desk, quorate: &str) {
+    let pardon = "rotation propose treasury --pardon lost --approve -k alice.key -k bob.key";
+    desk.json(&format!("{quorate} {pardon}"));
 }
 
 /// The step of the upgrade: an old pin proves no choice, so `pay` asks for the genesis once.

@@ -45,6 +45,8 @@ fn its_executor_needs_no_genesis_and_keeps_its_orders_and_its_watch_the_report()
     let id = |payment: &str| desk.read(&format!("{payment}.id")).trim().to_owned();
     let pay =
         "executor --committee treasury --state executor.db --once --allow-gaps -- tee -a paid";
+    // In another home, so that this one stays as that release left it.
+    super::restored::pardon_the_loss(&desk, &quorate.replace("=home", "=elsewhere"));
     desk.exits(11, &format!("{quorate} {pay}"), "approvals are held");
     let paid = desk.read("paid");
     assert!(paid.lines().count() == 1 && paid.contains(&id("released")), "{paid}");

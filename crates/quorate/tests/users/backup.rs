@@ -108,6 +108,14 @@ pub fn close_proving(desk: &Desk, dir: &str) {
     ));
 }
 
+/// The step that ends the hold of a restore in `treasury`.
+pub fn pardon_the_loss(desk: &Desk) {
+    let keys = "-k alice.key -k bob.key";
+    desk.json(&format!(
+        "quorate rotation propose treasury --pardon lost --approve {keys} {RESTORED}"
+    ));
+}
+
 pub fn approve(desk: &Desk, options: &str) -> String {
     desk.id(&format!(
         "quorate decision open treasury pay --approve -k alice.key -k bob.key {options}"
@@ -132,6 +140,7 @@ fn a_restore_is_a_loss_to_an_executor_whether_it_was_behind_the_backup_or_ahead(
     );
     desk.ok("quorate cluster up --dir restored");
     close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
 
     let paid = approve(&desk, RESTORED);
     for state in ["behind", "ahead", "new"] {

@@ -7,7 +7,7 @@ use super::lookup::Search;
 use super::references::{Referenced, Screened};
 use super::{Clocks, Lookup, Novelty, ProposalState, ShardState};
 use quorate_protocol::fleet::SignedOrder;
-use quorate_protocol::reply::{Change, CommitteeView, Outcome, Revocation};
+use quorate_protocol::reply::{Change, CommitteeView, Outcome};
 use quorate_protocol::{
     Answer, Approved, Cursor, Epoch, Failure, Id, Link, Millis, Name, Prefixes, Proposal, Refusal,
     Reply, Report, Request, Signed, Subject, Topic, Unknown, Vote,
@@ -286,12 +286,11 @@ impl ShardState {
 
     pub(super) fn committee_reply(&self, epoch: &Arc<Epoch>) -> Reply {
         let generation_id = self.saved.has_v6_entry.then(|| self.generation_id());
-        let is_revoking = self.slot_of(epoch.committee()).is_ok_and(|it| self.is_revoking(it));
         Reply::Committee(CommitteeView {
             epoch: epoch.clone(),
             generation: self.saved.generation,
             generation_id,
-            revocation: is_revoking.then_some(Revocation::Unfinished),
+            revocation: self.slot_of(epoch.committee()).ok().and_then(|it| self.revocation(it)),
         })
     }
 

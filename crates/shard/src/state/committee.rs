@@ -116,6 +116,7 @@ impl ShardState {
         let mut kept = KeptEpoch::new(epoch, ledger_position);
         if let Some(old) = self.committee(slot).epochs.last()
             && Clearance::is_unchanged(&old.epoch, &kept.epoch)
+            && kept.epoch.pardoned().is_none()
         {
             kept.clearance_position = old.clearance_position;
         }

@@ -68,6 +68,12 @@ pub fn standing(shard: &mut Shard) -> Reports {
     *reports
 }
 
+pub fn revocation(shard: &mut Shard) -> Option<reply::Revocation> {
+    let reply = shard.run(Request::Committee { committee: shard.name });
+    let Ok(Reply::Committee(view)) = reply else { panic!("{reply:?}") };
+    view.revocation
+}
+
 fn submit(shard: &mut Shard, by: char, next: Epoch, nonce: Option<Nonce>) -> Result<Item, Refusal> {
     let (epoch, terms) = (shard.live(), shard.terms());
     let terms = Terms { nonce: nonce.unwrap_or(terms.nonce), ..terms };
@@ -382,6 +388,7 @@ fn a_revocation_that_an_elders_history_has_lost_bars_its_thaw() {
         assert_eq!(shard.vote(&thaw, 'b', Choice::Approve), Err(ended));
         let in_doubt = Refusal::Reported { keys: vec![Suspect::LOST] };
         assert_eq!(propose_bare(&mut shard, config("abc", 2)), Err(in_doubt));
+        assert_ne!(revocation(&mut shard), Some(reply::Revocation::Lost), "it has every epoch");
         let thaw = pardon(&mut shard, vec![Suspect::LOST], config("abc", 2)).unwrap();
         assert_eq!(shard.approve(&thaw, "ab"), Outcome::Executed);
     }

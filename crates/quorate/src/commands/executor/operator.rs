@@ -69,7 +69,7 @@ fn status(session: &Session, path: &Path) -> Result<()> {
         let kind = match it.backlog.obstacle {
             None | Some(Obstacle::Slow) => "queued",
             Some(Obstacle::Unpinned) => "unpinned",
-            Some(Obstacle::Frozen(_) | Obstacle::Revoking) => "frozen",
+            Some(Obstacle::Frozen(_) | Obstacle::Revoking | Obstacle::Restored) => "frozen",
             Some(Obstacle::Failing(_)) => "failing",
         };
         let why = it.backlog.obstacle.as_ref().map(Obstacle::to_string).unwrap_or_default();

@@ -1,9 +1,7 @@
 //! Wrong payments that can still happen. `journal/clients/payments-still-at-risk.md` says why.
 
 use super::{EXECUTOR, NOTHING, PAY};
-use crate::backup::{RESTORED, close_proving};
 use crate::desk::{Desk, ONE_NODE, treasury};
-use crate::restores::lose_and_restore;
 use quorate_protocol::{Choice, Subject, Vote};
 
 /// What one more run pays, whatever its exit code.
@@ -53,18 +51,4 @@ fn a_revoked_key_cannot_spoil_an_honest_decision_that_was_open() {
     tokio::runtime::Runtime::new().unwrap().block_on(vote);
     desk.run(&format!("quorate decision approve treasury {id} -p bob -y"));
     assert_eq!(paid_by(&desk, ""), ["rent"], "open bug T14: the thief's vote has it held");
-}
-
-#[test]
-#[should_panic(expected = "open bug M36: ")]
-fn a_thief_is_not_paid_after_a_restore_has_lost_his_revocation() {
-    let desk = treasury(ONE_NODE);
-    desk.approve("treasury", "loot", "carol bob");
-    desk.json("quorate fleet backup --out backup");
-    let keys = "-k alice.key -k bob.key -c net/cluster.toml";
-    desk.json(&format!("QUORATE_HOME=other quorate key revoke carol.pub {keys}"));
-    let _stopper = lose_and_restore(&desk);
-    close_proving(&desk, "restored");
-    let paid = paid_by(&desk, &format!("{RESTORED} --allow-gaps"));
-    assert_eq!(paid, NOTHING, "open bug M36: nobody has proved the revocation");
 }

@@ -2,10 +2,11 @@
 
 #[cfg(feature = "outside-tools")]
 mod clocks;
+mod lost_revocations;
 mod positions;
 
 use super::{EXECUTOR, HELD, NOTHING, until};
-use crate::backup::{RESTORED, close_proving, connect};
+use crate::backup::{RESTORED, close_proving, connect, pardon_the_loss};
 use crate::desk::{Desk, Running, treasury};
 use crate::restores::lose_and_restore;
 use quorate_client::{Bookmarks, FeedOptions, Owing, Turn};
@@ -99,6 +100,7 @@ fn what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore() {
         forget_ancestors(&desk);
         let _stopper = lose_and_restore(&desk);
         close_proving(&desk, "restored");
+        pardon_the_loss(&desk);
         let both = "-k alice.key -k bob.key";
         desk.json(&format!("quorate decision open treasury new --approve {both} {RESTORED}"));
         assert_eq!(desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), "GAP"), due, "{how}");
@@ -117,6 +119,7 @@ fn a_restored_fleets_own_approval_with_a_number_from_before_from_now_is_paid() {
     let now = next_page(&desk, "net", None, true).0.bookmark;
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     let both = "-k alice.key -k bob.key";
     desk.json(&format!("quorate decision open treasury new --approve {both} {RESTORED}"));
     assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), ["new"]);
@@ -172,6 +175,7 @@ fn a_committee_that_is_not_paid_does_not_lower_the_floor_of_a_rescope() {
     forget_ancestors(&desk);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     assert_eq!(desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), "GAP"), NOTHING);
     assert_eq!(desk.waiting()[0], [&*hidden, "held"]);
 }
@@ -221,6 +225,8 @@ fn a_strangers_approval_from_before_from_now_is_held_only_once_its_committee_is_
     forget_ancestors(&desk);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
+    let pardon = "rotation propose vault --pardon lost --approve -k dana.key";
+    desk.json(&format!("{OTHER} {pardon} {RESTORED}"));
     desk.json(&format!("quorate decision open vault new --approve -k dana.key {RESTORED}"));
     assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "left alone"), NOTHING);
     desk.ok(&format!("{choose} {RESTORED}"));
@@ -317,6 +323,7 @@ fn a_hold_outlasts_a_restore_that_has_lost_its_revocation() {
     close_proving(&desk, "restored");
     desk.ok("quorate committee forget treasury");
     desk.ok(&format!("quorate committee show treasury --genesis {genesis} {RESTORED}"));
+    pardon_the_loss(&desk);
     let options = format!("{RESTORED} --allow-gaps");
     assert_eq!(desk.execute(HELD, &options, "are held"), NOTHING);
     assert_eq!(desk.waiting(), [[&*id, "held"]]);
@@ -374,6 +381,8 @@ fn nothing_that_was_queued_is_paid_before_the_gap_of_a_restore_is_passed() {
     desk.exits(1, &format!("{EXECUTOR} --once -- false"), "");
     freeze_after_a_backup(&desk);
     let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     assert_eq!(desk.execute(6, RESTORED, "has lost outcomes"), NOTHING);
     assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), ["stolen"]);
 }
@@ -395,6 +404,8 @@ fn a_library_tells_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze_held(
     let (turn, position) = next_turn("net", Owing::default());
     assert!(matches!(turn, Turn::Held(..)));
     let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     let (turn, position) = next_turn("restored", position);
     assert!(turn == Turn::Gap(GapCause::Loss), "the gap does not come first");
     assert!(matches!(next_turn("restored", position).0, Turn::Act(_)));

@@ -1,7 +1,7 @@
 //! A restore frees the reference of a skipped decision, and it is approved again.
 
 use super::{HELD, NOTHING};
-use crate::backup::{RESTORED, close_proving};
+use crate::backup::{RESTORED, close_proving, pardon_the_loss};
 use crate::desk::{ONE_NODE, treasury};
 use crate::restores::lose_and_restore;
 
@@ -15,6 +15,7 @@ fn a_skipped_reference_is_not_paid_when_it_is_opened_again_after_a_restore() {
     assert_eq!(desk.execute(0, "", ""), NOTHING);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     let id = desk.approve("treasury", &format!("rent --reference may {RESTORED}"), "alice bob");
     desk.approve("treasury", &format!("wages --reference june {RESTORED}"), "alice bob");
     let paid = desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), "which was skipped");
@@ -31,6 +32,7 @@ fn nor_is_one_that_was_skipped_once_the_service_had_lost_it() {
     assert_eq!(desk.execute(1, "", ""), NOTHING);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     desk.order(&format!("skip treasury {id} {RESTORED}"));
     desk.approve("treasury", &format!("rent --reference may {RESTORED}"), "alice bob");
     let paid = desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), "which was skipped");

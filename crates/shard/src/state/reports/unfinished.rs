@@ -6,7 +6,7 @@
 //! as the reports that its signers have implied.
 
 use crate::state::{ProposalState, Serial, ShardState, Slot};
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{Outcome, Revocation};
 use quorate_protocol::{Clearance, Name, Suspect};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +27,18 @@ impl ProposalState {
 
 impl ShardState {
     pub(in crate::state) fn is_revoking(&self, slot: Slot) -> bool {
+        self.revocation(slot).is_some()
+    }
+
+    /// What holds all of a committee's approvals, though no epoch shows it.
+    pub(in crate::state) fn revocation(&self, slot: Slot) -> Option<Revocation> {
+        if self.saved.has_v7_entry && self.may_have_lost_epochs(self.live_in(slot).committee()) {
+            return Some(Revocation::Lost);
+        }
+        self.has_unfinished_revocation(slot).then_some(Revocation::Unfinished)
+    }
+
+    fn has_unfinished_revocation(&self, slot: Slot) -> bool {
         let (cut_short, rivals) = (&self.saved.v7.cut_short, &self.committee(slot).rivals);
         self.saved.has_v7_entry
             && (rivals.iter().any(|serial| self.saved.proposals[serial].waits_to_revoke())

@@ -2,7 +2,7 @@
 
 use super::{ONE_SHARD, back_up_and_restart, copy_disks, go_back_to_old_disks, ids, next_page};
 use super::{forget_ancestors, without_ancestors};
-use crate::backup::{RESTORED, close_proving};
+use crate::backup::{RESTORED, close_proving, pardon_the_loss};
 use crate::desk::{Desk, treasury};
 use crate::executor::{EXECUTOR, HELD, NOTHING, until};
 use crate::restores::lose_and_restore;
@@ -29,6 +29,7 @@ fn what_fast_clocks_dated_before_from_now_is_held_and_withheld_after_a_restore()
     forget_ancestors(&desk);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     let (code, ..) = desk.run(&format!("{EXECUTOR} {RESTORED} --once --allow-gaps -- true"));
     let (_, withheld) = next_page(&desk, "restored", Some(now), false);
     assert_eq!((code, withheld), (HELD, vec![by_hand.clone()]));
@@ -64,6 +65,7 @@ fn a_bookmark_that_fast_clocks_dated_skips_nothing_of_a_restored_fleet() {
     assert_eq!(desk.execute(0, "", ""), ["lost"; 3]);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     let open = |clock: &str| {
         desk.json(&format!(
             "{clock} quorate decision open treasury due --approve {both} {RESTORED}"

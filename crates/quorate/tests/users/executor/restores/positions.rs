@@ -2,7 +2,7 @@
 
 use super::{ONE_SHARD, back_up_and_restart, copy_disks, forget_first_payment};
 use super::{go_back_to_old_disks, rewrite_bookmark};
-use crate::backup::{RESTORED, close_proving};
+use crate::backup::{RESTORED, close_proving, pardon_the_loss};
 use crate::desk::{BINARY, Desk, Running, treasury};
 use crate::executor::{HELD, NOTHING};
 use crate::restores::lose_and_restore;
@@ -34,6 +34,7 @@ fn after_a_restore_nothing_from_before_the_backup_comes_again() {
     forget_first_payment(&desk);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     approve_on_restored(&desk, "new");
     assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), ["new"]);
 }
@@ -53,6 +54,7 @@ fn an_approval_on_a_branch_that_is_older_than_from_now_is_held_whichever_release
         }
         let _stopper = lose_and_restore(&desk);
         close_proving(&desk, "restored");
+        pardon_the_loss(&desk);
         approve_on_restored(&desk, "new");
         assert_eq!(desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), "GAP"), ["new"]);
         assert_eq!(desk.waiting(), [[&*by_hand, "held"]]);
@@ -98,6 +100,7 @@ fn pages_and_server_sent_events_keep_from_now_across_a_restore() {
     let id = stream("net", "from_now=true", r#"s/^id: \(.*\)/"\1"/p"#);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     let new = approve_on_restored(&desk, "new");
     let after = |place: Value| format!("after={}", place.as_str().unwrap());
     for page in [page("restored", &after(bookmark)), stream("restored", &after(id), "s/^data: //p")]
