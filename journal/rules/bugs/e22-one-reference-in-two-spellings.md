@@ -24,3 +24,13 @@ A later model tester got seven more pairs approved twice, on real processes. A j
 
 From level 7 a free reference has none of these. The tester proposed the finer rule by which payloads are shown. But that takes both `™` and its emoji spelling, which many fonts draw alike.
 The cost is that a Persian or Indic word, or an emoji, must be written without its joiners and selectors. The test above has five of the pairs.
+
+## A third case: what 0.8.0 had stored
+
+A model that read this page saw that its advice leads to a second payment. A program is refused after the upgrade, starts to compose its references, and retries an open from before. The simulator then opened `café` a second time.
+
+A leader now also looks for the decomposed form NFD of a free reference, in memory and in the index. If that is taken, the open is refused as `on_hold`, which can clear since that decision may yet be rejected. The message says to send the stored spelling. It costs a second look at the index for each new reference that has accents.
+
+**Left.** Text with a joiner or a selector, or that is only partly decomposed, has too many spellings to look for. To find those, the index would have to be made again from the whole archive by a normalised key, while old entries replay by the old one. That was not tried.
+
+**Tests.** `references::a_reference_that_was_stored_decomposed_bars_its_composed_form` in the simulator's scripts, and `so_does_one_that_was_stored_with_a_selector`, which is expected to fail.

@@ -25,7 +25,8 @@ const BATCHES_OF_CALM: u64 = 4;
 /// Opens whose references are to be searched for on disk.
 pub struct Screen {
     screening: Screening,
-    opens: Vec<(Pending, Slot, Digest)>,
+    /// Each with the key of its reference, and that of any other spelling.
+    opens: Vec<(Pending, Slot, Digest, Option<Digest>)>,
     /// How many more of those that the index knows may be read from the archive.
     looks: usize,
     has_failed_to_look: bool,
@@ -36,21 +37,26 @@ pub struct Screen {
 impl Screen {
     /// Blocks on the disk.
     pub fn run(&mut self, archive: &impl ArchiveReader) {
-        for (nth, (pending, slot, key)) in self.opens.iter_mut().enumerate() {
-            match self.screening.glance(key, archive) {
+        for (nth, (pending, slot, own, other)) in self.opens.iter_mut().enumerate() {
+            let mut screen = |key| match self.screening.glance(key, archive) {
                 Ok(Screened::No) if self.looks > 0 => {
                     self.looks -= 1;
-                    match self.screening.look(*slot, key, archive) {
-                        Ok((screened, keeper)) => {
-                            pending.caller.screened = screened;
-                            pending.keeper = pending.keeper.take().or(keeper);
-                        }
-                        Err(_) => self.has_failed_to_look = true,
-                    }
+                    let found = self.screening.look(*slot, key, archive);
+                    self.has_failed_to_look |= found.is_err();
+                    Ok(found.unwrap_or_default())
                 }
-                Ok(screened) => pending.caller.screened = screened,
-                Err(_) => return self.failed_at = Some(nth),
-            }
+                glanced => glanced.map(|screened| (screened, None)),
+            };
+            let found = match (screen(own), other) {
+                (Ok((Screened::Free(_), _)), Some(other)) => match screen(other) {
+                    Ok((Screened::Taken(at), _)) => Ok((Screened::Respelt(at), None)),
+                    found => found,
+                },
+                (found, _) => found,
+            };
+            let Ok((screened, keeper)) = found else { return self.failed_at = Some(nth) };
+            pending.caller.screened = screened;
+            pending.keeper = pending.keeper.take().or(keeper);
         }
     }
 
@@ -103,7 +109,7 @@ impl Screens {
         for mut pending in opens {
             let Request::Open(open) = &*pending.request else { unreachable!("only opens refer") };
             match state.use_of(&open.body, pending.caller.screened) {
-                Use::Free => queue.push_screened(pending),
+                Use::Free | Use::Respelt => queue.push_screened(pending),
                 Use::Taken => {
                     pending.keeper = pending.keeper.take().or_else(|| state.keeper_of(&open.body));
                     queue.push_screened(pending)
@@ -139,7 +145,10 @@ impl Screens {
             let Request::Open(open) = &*pending.request else { unreachable!("only opens refer") };
             pending.caller.screened = Screened::No;
             match state.key_of(&open.body) {
-                Some((slot, key)) => opens.push((pending, slot, key)),
+                Some((slot, key)) => {
+                    let other = state.decomposed_key_of(&open.body);
+                    opens.push((pending, slot, key, other))
+                }
                 None => queue.push_screened(pending),
             }
         }

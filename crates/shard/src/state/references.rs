@@ -28,6 +28,7 @@ use quorate_protocol::{
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
+use unicode_normalization::UnicodeNormalization;
 
 /// Half a SHA-256. Two texts that shared one would both have to be chosen, by an opener who could
 /// mislead nobody but themselves.
@@ -105,6 +106,8 @@ pub enum Use {
     /// Its decision has ended without approval, and the witnesses have yet to hear. Until then, a
     /// recovery can still make that `interrupted`.
     Ending,
+    /// It is free, but a decision from before level 7 has its [decomposed](ShardState::decomposed_key_of) spelling.
+    Respelt,
     /// Only the archive knows.
     Unscreened,
 }
@@ -117,6 +120,7 @@ pub enum Screened {
     No,
     Free(u16),
     Taken(u16),
+    Respelt(u16),
 }
 
 /// A decision that keeps its reference for good, as an open met it. The retention may drop it while that
@@ -198,12 +202,36 @@ impl ShardState {
     pub fn use_of(&self, open: &Open, screened: Screened) -> Use {
         let Some((_, key)) = self.key_of(open) else { return Use::Free };
         let References { left_at, edition, .. } = self.references;
-        self.use_in_memory(&key, 0).unwrap_or(match screened {
+        let archived = match screened {
             _ if left_at == 0 => Use::Free,
             Screened::Free(at) if at == edition => Use::Free,
             Screened::Taken(at) if at == edition => Use::Taken,
+            Screened::Respelt(at) if at == edition => Use::Respelt,
             _ => Use::Unscreened,
-        })
+        };
+        match self.use_in_memory(&key, 0).unwrap_or(archived) {
+            Use::Free if let Some(other) = self.decomposed_key_of(open) => {
+                match self.use_in_memory(&other, 0).unwrap_or(archived) {
+                    Use::Taken => Use::Respelt,
+                    of_other => of_other,
+                }
+            }
+            own => own,
+        }
+    }
+
+    /// The key of this open's reference in Unicode's form NFD, if that is another text.
+    ///
+    /// Level 7 refuses new references in that form, so a program that wrote them now composes each one.
+    /// If it then retries an open from before the upgrade, that must not be paid again.
+    pub(crate) fn decomposed_key_of(&self, open: &Open) -> Option<Digest> {
+        let text = open.reference.as_ref()?.as_str();
+        if !self.saved.has_v7_entry || text.is_ascii() || !unicode_normalization::is_nfc(text) {
+            return None;
+        }
+        let (other, slot) = (String::from_iter(text.nfd()), self.slot_of(open.committee).ok()?);
+        (other != text && other.len() <= MAX_REFERENCE_BYTES)
+            .then(|| key_of(slot, other.as_bytes()))
     }
 
     /// The decision that has ended with the reference of this open, and keeps it, if that is in memory.

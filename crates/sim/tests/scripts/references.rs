@@ -90,6 +90,42 @@ fn an_open_signed_anew_finds_the_first_decision_in_memory_and_in_the_archive() {
     assert_eq!(script.given(0, &first), Ok((first.id, Outcome::Approved)));
 }
 
+/// Level 6 approves `stored`, and level 7 is then given `plain`.
+fn open_plainly_after_the_upgrade(stored: &str, plain: &str, is_archived: bool) -> (Script, Item) {
+    let mut scenario = Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(3, 3, 1) };
+    scenario.tuning.checkpoint_ms = 10_000_000;
+    let mut script = if is_archived { archiving(scenario) } else { Script::new(scenario) };
+    let first = script.ended(0, stored, Choice::Approve);
+    script.ended(0, &format!("{stored}-rejected"), Choice::Reject);
+    (0..3).for_each(|node| script.world.machine(node).has_next_release = true);
+    script.restart(&[0, 1, 2]);
+    script.world.sleep(ARCHIVED_MS);
+    script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
+    script.world.sleep(ARCHIVED_MS);
+    script.assert_taken(0, stored, &first, Outcome::Approved);
+    script.ended(0, &format!("{plain}-rejected"), Choice::Approve);
+    let again = script.refer(0, plain, "pay");
+    (script, again)
+}
+
+#[test]
+fn a_reference_that_was_stored_decomposed_bars_its_composed_form() {
+    for is_archived in [false, true] {
+        let (mut script, again) =
+            open_plainly_after_the_upgrade("cafe\u{301}", "caf\u{e9}", is_archived);
+        let refusal = script.given(0, &again).expect_err("one invoice opens twice");
+        assert!(refusal.to_string().contains("send it in that spelling"), "{refusal}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug E22: ")]
+fn so_does_one_that_was_stored_with_a_selector() {
+    let (mut script, again) =
+        open_plainly_after_the_upgrade("Acme\u{2122}\u{fe0f}", "Acme\u{2122}", true);
+    assert!(script.given(0, &again).is_err(), "open bug E22: one invoice opens twice");
+}
+
 #[test]
 fn of_two_opens_in_one_entry_one_opens() {
     let mut script = archiving(Scenario::calm(3, 3, 1));
