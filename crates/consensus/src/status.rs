@@ -104,11 +104,6 @@ impl Raft {
         log.has_committed() && !log.is_in_memory(log.applied() + 1)
     }
 
-    /// The entries that [`take_committed`](Self::take_committed) gives next, if they are in memory.
-    pub fn next_committed(&self) -> impl Iterator<Item = &crate::Entry> {
-        self.local.log.next_committed()
-    }
-
     /// The end of its log.
     pub fn last_index(&self) -> Index {
         self.local.log.last().index

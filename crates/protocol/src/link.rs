@@ -6,7 +6,7 @@ use crate::{
 use quorate_crypto::{BulkVerifier, Claim, PublicKey, SecretKey, Signature};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 /// One key's signature over a message that the context gives.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -252,23 +252,42 @@ impl Link {
     /// Checks that the members really made this link the successor of `parent`, or a genesis.
     pub fn check(&self, parent: Option<&Epoch>, verifier: &BulkVerifier) -> Result<(), LinkError> {
         self.check_rules(parent)?;
+        self.check_signatures(0..usize::MAX, verifier)
+    }
+
+    /// Its [signers](Self::signers), and then its vetoes.
+    pub fn endorsements(&self) -> impl Iterator<Item = &Endorsement> + Clone {
+        self.signers().iter().chain(self.wait().into_iter().flat_map(|it| &it.vetoes))
+    }
+
+    /// Checks these of its [endorsements](Self::endorsements), and its proposer's signature.
+    pub fn check_signatures(
+        &self,
+        which: Range<usize>,
+        verifier: &BulkVerifier,
+    ) -> Result<(), LinkError> {
+        let within = |before: usize, count: usize| {
+            which.start.saturating_sub(before).min(count)
+                ..which.end.saturating_sub(before).min(count)
+        };
+        let signers = &self.signers()[within(0, self.signers().len())];
         let forged = match self {
-            Self::Genesis { epoch, founders, .. } => {
-                Endorsement::first_forged(founders, &epoch.founding_message(), verifier)
+            Self::Genesis { epoch, .. } => {
+                Endorsement::first_forged(signers, &epoch.founding_message(), verifier)
             }
             Self::Rotation { proposal, approvals, wait, .. } => {
-                first_forged(proposal, approvals, verifier).or_else(|| {
+                first_forged(proposal, signers, verifier).or_else(|| {
                     let vetoes = &wait.as_ref()?.vetoes;
                     Endorsement::first_forged(
-                        vetoes,
+                        &vetoes[within(approvals.len(), vetoes.len())],
                         &vote_on(&proposal.body, Choice::Veto),
                         verifier,
                     )
                 })
             }
-            Self::Stop { epoch, reports, .. } => {
+            Self::Stop { epoch, .. } => {
                 let stolen = &epoch.config().reported.as_ref().ok_or(LinkError::NotAStop)?.key;
-                Endorsement::first_forged(reports, &Report::message_for(epoch, stolen), verifier)
+                Endorsement::first_forged(signers, &Report::message_for(epoch, stolen), verifier)
             }
         };
         forged.map_or(Ok(()), |key| Err(LinkError::BadSignature(key)))

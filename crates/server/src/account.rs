@@ -22,6 +22,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const SECOND: Duration = Duration::from_secs(1);
 /// The most that a connection's [`Allowance`] gives in a second.
 const ALLOWED_PER_S: u32 = 10;
+/// The longest that a client takes to connect again.
+const RECONNECT_WITHIN: Duration = Duration::from_secs(10);
 /// The longest that a watch waits at a time while the quota of memory is used up.
 const ALLOWED_WAIT_MS: u32 = 1000;
 
@@ -73,6 +75,8 @@ struct Rates {
     /// The latest that were counted. A client resends one for as long as its shard is away.
     geneses: VecDeque<Hash>,
     waste: Rate,
+    /// When one of its connections last had to make way for another.
+    evicted_at: Option<Instant>,
     /// By [`Work`].
     work: [Rate; 3],
 }
@@ -138,7 +142,8 @@ impl Rate {
 ///
 /// A thief has the token too, and nothing tells his reads from those that the removal of his key needs.
 /// Turns would not do, since he can have hundreds of connections. It begins empty, so that to connect
-/// again gains nothing.
+/// again gains nothing. But he can also end the others' connections before they have earned anything.
+/// So while that happens to a credential, each new one is given a [start](Self::give_start).
 pub(crate) struct Allowance(Rate);
 
 impl Default for Allowance {
@@ -148,13 +153,21 @@ impl Default for Allowance {
 }
 
 impl Allowance {
+    fn each(quota: &Quota) -> Duration {
+        SECOND / quota.requests_per_s.map_or(ALLOWED_PER_S, |it| ALLOWED_PER_S.min(it.get()))
+    }
+
+    /// It is one request, which costs a node less than the connection did.
+    pub fn give_start(&mut self, quota: &Quota) {
+        self.0.0 = self.0.0.min(Some(Instant::now() + SECOND - Self::each(quota)));
+    }
+
     /// What the quota lets through is taken from it too, so no one connection passes the quota's rate.
     pub fn take(&mut self, quota: &Quota, has_passed: bool) -> bool {
-        let per_s = quota.requests_per_s.map_or(ALLOWED_PER_S, |it| ALLOWED_PER_S.min(it.get()));
         if has_passed {
-            self.0.owe(SECOND / per_s, SECOND);
+            self.0.owe(Self::each(quota), SECOND);
         }
-        has_passed || self.0.take(SECOND / per_s, SECOND)
+        has_passed || self.0.take(Self::each(quota), SECOND)
     }
 }
 
@@ -218,6 +231,14 @@ impl Account {
 
     fn rates(&self) -> MutexGuard<'_, Rates> {
         self.rates.lock().expect("no holder of this lock panics")
+    }
+
+    pub fn note_eviction(&self) {
+        self.rates().evicted_at = Some(Instant::now());
+    }
+
+    pub fn was_lately_evicted(&self) -> bool {
+        self.rates().evicted_at.is_some_and(|at| at.elapsed() <= RECONNECT_WITHIN)
     }
 
     /// Notes that the node has read or made this much for nothing. Refusing is work too.

@@ -119,10 +119,12 @@ impl Meter {
 
     /// Returns, with the reason, once the connection must close.
     pub async fn evicted(&self) -> &'static str {
-        tokio::select! {
+        let why = tokio::select! {
             () = self.place.evicted() => "its place was needed",
             () = self.buffers.evicted() => "its buffers held too much",
-        }
+        };
+        self.grant().inspect(|it| it.account.note_eviction());
+        why
     }
 
     /// That of its latest allowed call.
@@ -278,6 +280,9 @@ impl Call {
             if let Some(most) = grant.terms.quota.connections {
                 let evicted = meter.place.keep_within(most.get() as usize);
                 grant.account.over_quota.fetch_add(evicted, Relaxed);
+            }
+            if state.grant.is_none() && grant.account.was_lately_evicted() {
+                state.allowance.give_start(&grant.terms.quota);
             }
         }
         if let Some(other) = state.grant.replace(grant.clone()).filter(|it| !Arc::ptr_eq(it, grant))

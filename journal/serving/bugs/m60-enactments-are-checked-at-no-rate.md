@@ -1,10 +1,31 @@
-# M60: one tenant's flood of foundings and rotations holds up the others (open)
+# M60: one tenant's flood of foundings and rotations holds up the others
 
 **Found by** the project's [measurements](../floods-of-foundings.md) of 0.8.0. It was a caveat with no id and no test.
 
 **Cause.** It is not fully traced. Foundings are checked at a rate, and a test counts that. But enactments, proofs and large proposals are checked at none, and a forged one never reaches the throttle.
 So one credential can keep every front and its helper busy. Nobody has shown that this explains the measured waits, in which the flood's generator shared the nodes' cores.
 
-**Test.** `slow::so_does_a_flood_of_enactments` counts the checks while time stands still, and is expected to fail.
+**Fix.** Enactments and large proposals wait in a line of their own, at the rate of foundings, and proofs wait with the foundings.
+A thief who shares the token can delay a removal by a turn of each of his connections. So that line does not slow down on a crowded machine, and no request is priced at over a second.
 
-**Not tried.** Enactments could wait in the line of foundings. A thief who shares the token could then delay a large removal by a turn of each of his connections, at a rate that a crowded machine cuts to an eighth. That needs measuring first.
+**Tests.** `slow::so_does_a_flood_of_enactments` counts the checks while time stands still. It was expected to fail, and passes unchanged. The test after it has large ones, and a removal that overtakes them.
+
+**Cost.** Among several credentials, one front takes about 500 enactments of 18 members a second from each. The measurements that found the bug were not repeated.
+
+## Checks that stopped a loop
+
+These were known from reading. Every replica checked a large proof in one step, and its leader did so twice more. So did a replica that read a large enactment from its disk, since it looked ahead only in memory.
+
+Both now go through the [check in pieces](../../rules/bugs/m44-followers-took-their-leaders-word.md). A leader logs a large proof unchecked, and then checks it as its followers do. A forged one takes room in the log while proving is open, but has no effect, and is refused.
+`restores::every_signature_of_a_large_proof_is_checked_and_few_in_any_step` counts the checks. `floods::large_enactments_are_replayed_from_every_disk` shows only that a replay still ends, since the simulator's nodes share one verifier.
+
+**Left.** The loop still tests each key of a proved epoch for weakness in one step.
+
+## A thief who keeps reconnecting
+
+This was known from reading too. A connection earns its own small rate once the token's is used up, but begins with nothing. With a quota of `connections`, a thief could end the others' before they had earned a request.
+
+Now a connection begins with one request in hand, if the node has ended one of its credential's to make room in the last ten seconds. To give every connection one would let a client that connects anew for each request pass its quota.
+The thief gains a request for each connection, which costs the node less than the connection does. The test is `quotas::whoever_uses_up_a_quota_and_ends_the_others_connections_keeps_out_no_removal`.
+
+**Left.** A thief who replaces half of the quota's connections within the time of one request can still end that request. Nothing tells his connections from the others', so only a token of their own helps.

@@ -1,7 +1,7 @@
 //! Holds a credential's slow signatures to a rate before they are checked, where a node has several tenants.
 //!
 //! A passkey's, a wallet's or a P-256 key's signature takes twenty times as long as an Ed25519 key's, and a founding
-//! has one by every member. Turns give a flood of them all the time that others leave, so a front never rests and its
+//! or an enactment has one by every member. Turns give a flood of them all the time that others leave, so a front never rests and its
 //! helpers take the loop's cores. Each front has its own rate, so that a flood on one takes no turn from a connection on another.
 //! See `journal/rules/slow-signatures.md`.
 
@@ -11,7 +11,7 @@ use crate::fair::Line;
 use crate::limits::SLOW_EFFORT;
 use crate::meter::Connection;
 use quorate_crypto::{Algorithm, PublicKey};
-use quorate_protocol::Request;
+use quorate_protocol::{Endorsement, Request};
 use std::time::{Duration, Instant};
 
 /// For each unit of effort. That allows about 3,000 signatures a second, in a quarter of a front's time.
@@ -24,7 +24,10 @@ const MOST_HELD: usize = 2048;
 /// and send copies that must all be checked too.
 const MOST_FOUNDINGS: Duration = Duration::from_millis(500);
 
-/// A queue has one for its foundings, and one for the rest.
+/// A request that is padded with signatures must not keep its line waiting for longer than this.
+const MOST_PRICE: Duration = Duration::from_secs(1);
+
+/// A queue has one for foundings and proofs, one for enactments and large proposals, and one for single signatures.
 #[derive(Default)]
 pub(super) struct Slow {
     line: Line<Lone>,
@@ -54,13 +57,20 @@ pub(super) fn slow_signer(request: &Request) -> Option<&PublicKey> {
 
 /// The effort of a proposal or a founding is a bound, several times what most take.
 fn price(request: &Request, effort: usize) -> Duration {
-    let founder = |key| if is_slow(key) { SLOW_EFFORT } else { SLOW_EFFORT / 4 };
+    let of_one = |by: &Endorsement| if is_slow(&by.key) { SLOW_EFFORT } else { SLOW_EFFORT / 4 };
+    let of_all = |signers: &[Endorsement]| signers.iter().map(of_one).sum::<usize>();
     let effort = match request {
         Request::Propose(proposal) => SLOW_EFFORT + 2 * proposal.body.next.size(),
-        Request::Found(link) => link.signers().iter().map(|by| founder(&by.key)).sum(),
+        Request::Enact(it) => {
+            SLOW_EFFORT + 2 * it.proposal.body.next.size() + of_all(&it.approvals)
+        }
+        Request::Found(link) => of_all(link.signers()),
+        Request::Prove(chain) => {
+            chain.links.iter().map(|it| SLOW_EFFORT + of_all(it.signers()) + it.size()).sum()
+        }
         _ => effort,
     };
-    PRICE * effort as u32
+    MOST_PRICE.min(PRICE * effort as u32)
 }
 
 impl Slow {
@@ -84,11 +94,10 @@ impl Slow {
         }
     }
 
-    /// Charges for slow signatures that need not be held.
+    /// Charges for a request that need not be held.
     #[inline]
     pub fn must_hold(&mut self, request: &Request, effort: usize, account: &Account) -> bool {
-        (slow_signer(request).is_some() || matches!(request, Request::Found(_)))
-            && account.has_neighbours()
+        account.has_neighbours()
             && !(self.line.is_empty() && try_charge(&mut self.rate, price(request, effort)))
     }
 

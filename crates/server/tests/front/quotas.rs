@@ -172,14 +172,19 @@ async fn whoever_uses_up_a_quota_silences_no_watch() {
     }
 }
 
-#[tokio::test]
-async fn at_the_quota_of_connections_an_idle_one_gives_way_before_a_busy_one() {
-    let node = acme_with(json!({"connections": 2}), ServerLimits::default()).await;
-    let mut busy = node.exchange_as(&token("acme")).await.unwrap();
+async fn idle_connection(node: &TestNode) -> BufReader<TcpStream> {
     let mut idle = BufReader::new(TcpStream::connect(node.address).await.unwrap());
     let head = format!("Host: localhost\r\nAuthorization: Bearer {}", token("acme"));
     idle.write_all(format!("GET /v1/nothing HTTP/1.1\r\n{head}\r\n\r\n").as_bytes()).await.unwrap();
     idle.read_until(b'}', &mut Vec::new()).await.unwrap();
+    idle
+}
+
+#[tokio::test]
+async fn at_the_quota_of_connections_an_idle_one_gives_way_before_a_busy_one() {
+    let node = acme_with(json!({"connections": 2}), ServerLimits::default()).await;
+    let mut busy = node.exchange_as(&token("acme")).await.unwrap();
+    let mut idle = idle_connection(&node).await;
     let mut newcomer = node.exchange_as(&token("acme")).await.unwrap();
     while idle.read_line(&mut String::new()).await.is_ok_and(|read| read > 0) {}
     for stream in [&mut busy, &mut newcomer] {
@@ -198,6 +203,23 @@ async fn no_number_of_newcomers_ends_the_oldest_stream() {
     for nth in [0, 11] {
         streams[nth].send(0, [encoded(&read())]);
         assert_eq!(streams[nth].codes(1).await, [(0, "done")].into());
+    }
+}
+
+#[tokio::test]
+async fn whoever_uses_up_a_quota_and_ends_the_others_connections_keeps_out_no_removal() {
+    let quota = json!({"requests_per_s": 1, "connections": 1});
+    let node = acme_with(quota, ServerLimits::default()).await;
+    let _ticking = stop_time();
+    for step in [read(), Request::Propose(proposal(&genesis()).into()), read()] {
+        let mut ended = idle_connection(&node).await;
+        let mut thief = node.exchange_as(&token("acme")).await.unwrap();
+        while ended.read_line(&mut String::new()).await.is_ok_and(|read| read > 0) {}
+        thief.send(0, repeat_n(encoded(&step), 5));
+        assert_eq!(thief.codes(5).await[&4], "limit_reached");
+        let mut member = node.exchange_as(&token("acme")).await.unwrap();
+        member.send(0, repeat_n(encoded(&step), 2));
+        assert_eq!(member.codes(2).await, [(0, "done"), (1, "limit_reached")].into());
     }
 }
 

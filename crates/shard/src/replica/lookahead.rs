@@ -1,8 +1,7 @@
 //! Holds back an entry with a large enactment while its signatures are checked, a few in each step.
 
-use crate::replicated::Replicated;
-use crate::state::EntryCheck;
-use quorate_consensus::{Index, Payload};
+use crate::state::{EntryCheck, ShardState};
+use quorate_consensus::{Entry, Index, Payload};
 
 /// A step checks once more for each so many entries that wait, so that a follower keeps up with its leader.
 const ENTRIES_PER_EXTRA_STEP: Index = 128;
@@ -12,26 +11,22 @@ const ENTRIES_PER_EXTRA_STEP: Index = 128;
 pub(super) struct Lookahead(Option<(Index, EntryCheck)>);
 
 impl Lookahead {
-    /// How many of `most` bytes may be applied now, or none while the next entry is being checked.
-    pub fn advance(&mut self, shard: &Replicated, most: usize) -> Option<usize> {
-        self.0.take_if(|(index, _)| *index != shard.applied + 1);
-        let mut bytes = 0;
-        for entry in shard.raft.next_committed() {
-            if let Payload::Data(data) = &entry.payload
-                && EntryCheck::is_wanted(data)
-            {
-                if bytes > 0 {
-                    return Some(bytes);
-                }
-                let begin = || (entry.index, EntryCheck::new(&shard.state, data));
-                let extra = (shard.raft.applicable_index() - entry.index) / ENTRIES_PER_EXTRA_STEP;
-                self.0.get_or_insert_with(begin).1.advance(1 + extra as usize).then_some(())?;
+    /// Returns false while the entry `next` is being checked.
+    pub fn advance(&mut self, next: Index, applicable: Index) -> bool {
+        self.0.take_if(|(index, _)| *index != next);
+        let extra = applicable.saturating_sub(next) / ENTRIES_PER_EXTRA_STEP;
+        self.0.as_mut().is_none_or(|(_, check)| check.advance(1 + extra as usize))
+    }
+
+    /// How many of the next entries may be applied now. They may have come from memory or from the disk.
+    pub fn count_ready(&mut self, state: &ShardState, entries: &[Entry]) -> usize {
+        let must_wait = |(nth, entry): (usize, &Entry)| match &entry.payload {
+            Payload::Data(data) if EntryCheck::is_wanted(data) => {
+                let begin = || (entry.index, EntryCheck::new(state, data));
+                nth > 0 || !self.0.get_or_insert_with(begin).1.advance(1)
             }
-            bytes += entry.size();
-            if bytes >= most {
-                break;
-            }
-        }
-        Some(most)
+            _ => false,
+        };
+        entries.iter().enumerate().position(must_wait).unwrap_or(entries.len())
     }
 }

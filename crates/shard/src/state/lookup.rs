@@ -257,7 +257,7 @@ impl Lookup {
             Search::Stream(page) => page.finish(archive),
             Search::History(page) => page.finish(&self, &mut links),
             Search::Inquiry(inquiry) => Err(inquiry.advance(&self, &mut links).err()?),
-            Search::Precheck(precheck) => Err(precheck.advance(request).err()?),
+            Search::Precheck(precheck) => Err(precheck.advance().err()?),
             Search::Vetting(vetting) => Err(vetting.advance(&self.live, &mut links).err()?),
         };
         Some(Gated { answer, reveals })

@@ -168,10 +168,15 @@ impl ShardState {
         let Some(next) = lacking.first() else { return Ok(None) };
         let shown = Ancestry::of(&chain.births);
         let (mut ran, descent) = self.period_of_next(next, &shown)?;
+        let command = command_for(next, descent);
+        // A large one is checked once it is logged, and is refused here only if that has failed.
+        if command.large_link().is_none() || self.verdict_on(next) == Some(false) {
+            self.check_signed(next)?;
+        }
         for [parent, link] in lacking.array_windows() {
             (ran, _) = self.period_of(link, &shown, Some(parent.epoch()), ran)?;
         }
-        Ok(Some(command_for(next, descent)))
+        Ok(Some(command))
     }
 
     /// For a chain that ends before the live epoch, whose like may be only on the disk.
@@ -191,11 +196,11 @@ impl ShardState {
 
     /// The command that would make `link` live. The caller has checked its receipt.
     pub fn check_proof(&self, link: &Arc<Link>, births: &[Birth]) -> Result<Command, Refusal> {
-        self.period_of_next(link, &Ancestry::of(births))
-            .map(|(_, descent)| command_for(link, descent))
+        let (_, descent) = self.period_of_next(link, &Ancestry::of(births))?;
+        self.check_signed(link).map(|()| command_for(link, descent))
     }
 
-    /// The earliest lost period in which `link` can have followed the live epoch.
+    /// The earliest lost period in which `link` can have followed the live epoch. It checks no signature.
     fn period_of_next(&self, link: &Link, shown: &Ancestry) -> Result<Placed, Refusal> {
         if !self.takes_proofs() {
             return Err(Refusal::invalid("this fleet takes no more proofs"));
@@ -211,7 +216,7 @@ impl ShardState {
         let earliest = earliest.unwrap_or(Earliest { period, after_backup_ms: 0 });
         let period = self.period_of(link, shown, live.map(|live| &*live.epoch), earliest)?;
         link.epoch().check_new().map_err(|why| refusal(link, why))?;
-        self.check_signed(link).map(|()| period)
+        self.check_succession_of(link).map(|()| period)
     }
 
     /// How soon `link` can have run, if its parent ran no sooner than `after`. It checks no signature.
@@ -269,22 +274,32 @@ impl ShardState {
     }
 
     /// All that release 0.2.0 asked of a link.
-    fn check_signed(&self, link: &Link) -> Result<(), Refusal> {
+    fn check_signed(&self, link: &Arc<Link>) -> Result<(), Refusal> {
+        self.check_succession_of(link)?;
+        if self.passes_precheck(link) {
+            return Ok(());
+        }
+        link.check_signatures(0..usize::MAX, &self.verifier).map_err(|why| refusal(link, why))
+    }
+
+    fn check_succession_of(&self, link: &Link) -> Result<(), Refusal> {
         let epoch = link.epoch();
         if epoch.network() != self.fleet_genesis.network() {
             return Err(Refusal::invalid("the chain is of another network"));
         }
         let live = self.live_epoch(epoch.committee()).map(|live| &**live);
-        link.check(live, &self.verifier).map_err(|why| refusal(link, why))
+        link.check_rules(live).map_err(|why| refusal(link, why))
     }
 
     /// Whatever is open under the old epoch may rest on a key that had been removed by then.
     pub(super) fn apply_proved(&mut self, link: Arc<Link>, births: &[Birth]) {
         let placed = match self.saved.has_v3_entry {
             true => self.period_of_next(&link, &Ancestry::of(births)),
-            false => self.check_signed(&link).map(|()| Placed::default()),
+            false => Ok(Placed::default()),
         };
-        let Ok((ran, descent)) = placed else { return };
+        let Ok((ran, descent)) = placed.and_then(|it| self.check_signed(&link).map(|()| it)) else {
+            return;
+        };
         for birth in descent {
             if self.saved.v6.backups.note_proved(&birth) {
                 self.saved.ledger.append(Record::ProvedBirth(birth));

@@ -106,7 +106,7 @@ fn one_that_is_refused_for_a_rejection_stays_so_whoever_approves_later() {
 }
 
 /// It adds 600 members, and so has more approvals than two stretches.
-fn large(shard: &mut Shard) -> (Approved, Item) {
+pub fn large(shard: &mut Shard) -> (Approved, Item) {
     let new =
         Vec::from_iter((0..600u32).map(|it| SecretKey::from_seed(Hash::of(&it.to_be_bytes()).0)));
     let member = |(nth, key): (usize, &SecretKey)| {

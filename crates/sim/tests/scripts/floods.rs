@@ -1,7 +1,8 @@
 //! One committee's flood of costly requests does not hold up another's on the same shard.
 
 use crate::references::{ARCHIVED_MS, archiving};
-use crate::script::Script;
+use crate::script::{Script, signer};
+use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::*;
 use quorate_sim::{Lane, Scenario, operator};
 
@@ -187,4 +188,26 @@ fn a_lone_replica_answers_a_read_without_waiting_for_a_timer() {
     let mut script = Script::new(Scenario::calm(1, 1, 1));
     let waits = Vec::from_iter((0..10).map(|_| script.time(script.reading())));
     assert!(waits.iter().all(|wait| *wait < 30), "{waits:?}");
+}
+
+#[test]
+fn large_enactments_are_replayed_from_every_disk() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let key = |nth: u32| SecretKey::from_seed(Hash::of(&nth.to_be_bytes()).0);
+    let (old, new) = (signer(&script.epoch), Vec::from_iter((0..300).map(key)));
+    let member = |(nth, key): (_, &SecretKey)| {
+        Member::voter(format!("n{nth}").parse().unwrap(), key.public_key())
+    };
+    let members = script.epoch.members().iter().cloned().chain(new.iter().enumerate().map(member));
+    let config = Config::new(members.collect(), 1);
+    let (Request::Propose(small), _) = script.prepare_rotation(0) else { unreachable!() };
+    for _ in 0..3 {
+        let next = script.epoch.successor(config.clone()).unwrap().into();
+        let whole =
+            Approved::by(Proposal { next, ..small.body }.sign(old), new.iter().chain([old]));
+        script.execute(0, Request::Enact(whole.into()));
+    }
+    script.restart(&[0, 1, 2]);
+    script.decide(0);
+    assert_eq!(script.read(0).0, 4);
 }

@@ -166,6 +166,17 @@ fn full_disks_free_themselves_however_many_decisions_are_open() {
 }
 
 #[test]
+fn a_leader_with_no_room_for_votes_hands_over_to_a_low_disk_that_has_some() {
+    let (mut script, nodes @ [leader, ..]) = keeping(40_000);
+    let item = script.open(leader, 60_000);
+    nodes[1..].iter().for_each(|node| script.set_room(*node, 7 * MIB / 4));
+    script.world.sleep(1000);
+    script.set_room(leader, 3 * MIB / 4);
+    script.world.sleep(2000);
+    assert_eq!(script.send(leader, item.vote(Choice::Approve)), Ok(Outcome::Approved));
+}
+
+#[test]
 fn a_leader_with_room_leaves_its_followers_the_last_of_theirs() {
     let (mut script, nodes @ [leader, ..]) = keeping(40_000);
     let items = Vec::from_iter((0..4000).map(|_| script.open(leader, 200_000)));
