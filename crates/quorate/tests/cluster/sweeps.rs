@@ -8,8 +8,36 @@ use std::time::{Duration, Instant};
 impl Network {
     /// Starts `founders` while `later` are paused. None may answer a read until those go on.
     pub fn start_without(&self, founders: &[NodeId], later: &[NodeId], committees: &[Committee]) {
+        self.start_wiped_without(founders, &[], later, committees);
+    }
+
+    /// The same, and again once the `wiped` are accepted as empty. Until then their shards would wait anyway.
+    fn start_wiped_without(
+        &self,
+        founders: &[NodeId],
+        wiped: &[NodeId],
+        later: &[NodeId],
+        committees: &[Committee],
+    ) {
         later.iter().for_each(|id| self.cluster.pause(*id).unwrap());
         founders.iter().for_each(|id| self.cluster.start(*id).unwrap());
+        let mut answer = self.first_answer(founders, committees);
+        if answer.is_none() && !wiped.is_empty() {
+            self.restart_as_empty(wiped);
+            answer = self.first_answer(founders, committees);
+        }
+        later.iter().for_each(|id| self.cluster.resume(*id).unwrap());
+        assert_eq!(answer, None);
+    }
+
+    fn restart_as_empty(&self, wiped: &[NodeId]) {
+        self.kill(wiped.iter().copied());
+        wiped.iter().for_each(|id| self.accept_empty(*id));
+        wiped.iter().for_each(|id| self.cluster.start(*id).unwrap());
+    }
+
+    /// Reads each committee on each node for a while.
+    fn first_answer(&self, founders: &[NodeId], committees: &[Committee]) -> Option<String> {
         let started = Instant::now();
         let answers = |id: NodeId, it: &Committee| {
             let read = || self.get(id, &format!("/v1/committees/{}", it.name()));
@@ -17,14 +45,12 @@ impl Network {
             let mut timely = responses.take_while(|_| started.elapsed() < Duration::from_secs(8));
             timely.find(|response| !response.starts_with("HTTP/1.1 503"))
         };
-        let answer = std::thread::scope(|scope| {
+        std::thread::scope(|scope| {
             let pairs = founders.iter().flat_map(|id| committees.iter().map(move |it| (*id, it)));
             let readers =
                 Vec::from_iter(pairs.map(|(id, it)| scope.spawn(move || answers(id, it))));
             readers.into_iter().find_map(|reader| reader.join().unwrap())
-        });
-        later.iter().for_each(|id| self.cluster.resume(*id).unwrap());
-        assert_eq!(answer, None);
+        })
     }
 
     pub fn contacts(&self) -> std::path::PathBuf {
@@ -59,8 +85,7 @@ fn a_founder_that_missed_the_growth_waits_for_the_nodes_that_wiped_founders_reca
     network.work(&mut committees);
     network.wipe(&[0, 1]);
     fs::write(network.contacts(), first_contacts).unwrap();
-    network.start_without(&[0, 1, 2], &later, &committees);
-    network.accept_when_advised(&[0, 1]);
+    network.start_wiped_without(&[0, 1, 2], &[0, 1], &later, &committees);
     network.heal();
     network.check_epochs(&committees);
 }
@@ -85,7 +110,7 @@ fn founders_that_were_removed_do_not_begin_again() {
     network.wipe(&[0, 1]);
     fs::write(network.contacts(), first_contacts).unwrap();
     lists.into_iter().for_each(|(path, old)| fs::write(path, old).unwrap());
-    network.start_without(&[0, 1, 2], &[], &committees);
+    network.start_wiped_without(&[0, 1, 2], &[0, 1], &[], &committees);
     network.kill(0..3);
     network.check(&committees);
 }
@@ -99,8 +124,7 @@ fn a_wiped_founder_that_has_lost_its_list_of_peers_waits_for_the_nodes_that_othe
     network.wipe(&[2]);
     network.reinstall(&[0, 1]);
     fs::write(network.contacts(), first_contacts).unwrap();
-    network.start_without(&[0, 1, 2], &later, &committees);
-    network.accept_when_advised(&[2]);
+    network.start_wiped_without(&[0, 1, 2], &[2], &later, &committees);
     network.heal();
     network.check_epochs(&committees);
 }
@@ -166,9 +190,8 @@ fn founders_that_have_begun_again_stop_once_a_later_node_calls() {
 
     // They remember the call, although their contacts name no later node.
     network.wipe(&[0, 1, 2]);
-    network.start_without(&[0, 1, 2], &later, &committees);
+    network.start_wiped_without(&[0, 1, 2], &[0, 1, 2], &later, &committees);
     fs::write(network.contacts(), contacts).unwrap();
-    network.accept_when_advised(&[0, 1, 2]);
     network.heal();
     network.check_epochs(&committees);
 }
@@ -191,7 +214,7 @@ fn a_founder_that_was_called_answers_nothing_beside_those_that_were_not() {
     later.iter().for_each(|id| network.cluster.pause(*id).unwrap());
     network.wipe(&[0]);
     [1, 2].into_iter().for_each(|id| network.cluster.resume(id).unwrap());
-    network.start_without(&[0], &later, &committees);
+    network.start_wiped_without(&[0], &[0], &later, &committees);
 }
 
 /// Its list of peers is as after a call that has brought it the whole roster.
@@ -213,7 +236,7 @@ fn a_founder_that_has_known_the_later_roster_answers_nothing_beside_those_that_b
     });
     network.wipe(&[0]);
     fs::write(list(0), true_list).unwrap();
-    network.start_without(&[0], &later, &committees);
+    network.start_wiped_without(&[0], &[0], &later, &committees);
 }
 
 #[test]
@@ -268,12 +291,9 @@ fn founders_that_are_wiped_after_the_fleet_has_grown_wait_for_the_later_nodes() 
         fs::remove_dir_all(network.data_dir(id)).unwrap();
         network.cluster.start(id).unwrap();
     }
-    let (started, path) = (Instant::now(), format!("/v1/committees/{}", committees[0].name()));
-    while started.elapsed() < Duration::from_secs(4) {
-        let response = network.get(0, &path);
-        assert!(response.starts_with("HTTP/1.1 503"), "{response}");
-    }
-    network.accept_when_advised(&[0, 1, 2]);
+    assert_eq!(network.first_answer(&[0, 1, 2], &committees), None);
+    network.restart_as_empty(&[0, 1, 2]);
+    assert_eq!(network.first_answer(&[0, 1, 2], &committees), None);
     network.heal();
     network.check(&committees);
 }

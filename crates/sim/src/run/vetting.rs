@@ -6,6 +6,7 @@ use quorate_core::LOG_DIR;
 use quorate_protocol::NodeId;
 use quorate_store::Store;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
 const ABSENT_MS: u64 = 10_000;
 
@@ -24,10 +25,12 @@ impl Run {
         let world = &mut self.world;
         let mut nodes = Vec::from_iter(world.ids());
         nodes.retain(|id| world.machines[*id as usize].stopped.is_none());
-        // The stage before may have left one dead. A segment that only peers can vouch for then waits for it.
+        // In half the runs one is dead. A segment that only peers can vouch for then waits for it.
         let mut late = nodes.clone();
         if world.rng.random() {
             late.drain(..).for_each(|id| world.start(id));
+        } else if let Some(&dead) = nodes.choose(&mut world.rng) {
+            world.kill(dead);
         }
         let share = if world.rng.random() { 1.0 } else { 0.3 };
         nodes.retain(|id| {

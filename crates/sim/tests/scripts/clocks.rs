@@ -11,9 +11,9 @@ use quorate_sim::Scenario;
 const YEAR_MS: i64 = 365 * DAY_MS as i64;
 
 impl Script {
-    /// The shard has no quorum without the `fast` clocks. Its time must not be ahead. A timely request
-    /// must wait, with those clocks named in the error and the status. They are then corrected.
-    /// Returns by how much the time was behind.
+    /// The shard has no quorum without the `fast` clocks. Neither its time nor the date of a new entry may
+    /// be ahead. A timely request must wait, with those clocks named in the error and the status. They are
+    /// then corrected. Returns by how much the time or that date was behind.
     pub fn correct_needed_clocks(
         &mut self,
         node: NodeId,
@@ -26,6 +26,7 @@ impl Script {
             panic!("no feed")
         };
         let lag_ms = self.world.time_of_day().checked_sub(page.bookmark.time_ms);
+        let early_ms = self.date_a_founding(node);
         let answer = self.world.call(node, timely);
         let Err(Failure::Unknown(Unknown::WaitingForClocks { ahead, unheard, .. })) = answer else {
             panic!("it does not wait: {answer:?}")
@@ -39,7 +40,20 @@ impl Script {
             "{causes}"
         );
         self.skew(fast, 0);
-        lag_ms.expect("the shard's time is not ahead")
+        lag_ms.expect("the shard's time is not ahead").max(early_ms)
+    }
+
+    /// As [`assert_listed_by_true_time`], with the one dated request that never waits for the clocks.
+    fn date_a_founding(&mut self, node: NodeId) -> Millis {
+        let sent_ms = self.world.time_of_day();
+        let (committee, founding) = self.founding(&format!("at{sent_ms}"));
+        self.insist(node, founding).unwrap();
+        let read = Request::Chain { committee, from: 1, limit: 1, times: true };
+        let Ok(Reply::Chain(chain)) = self.insist(node, read) else { panic!("no chain") };
+        let date_ms = chain.links[0].activated_ms().unwrap();
+        assert!(date_ms <= self.world.time_of_day(), "its date is ahead");
+        assert!(self.history(node).dating.unwrap().earliest_date_ms(sent_ms) <= date_ms);
+        sent_ms.saturating_sub(date_ms)
     }
 }
 
@@ -434,7 +448,16 @@ fn a_slow_clock_has_no_request_wait_for_a_far_follower() {
 
 #[test]
 fn a_leader_that_then_restarts_takes_an_open_that_is_in_time_by_every_clock() {
-    let (mut script, shard) = after_a_false_time(true);
+    open_in_time_by_every_clock(true);
+}
+
+#[test]
+fn so_does_one_that_has_kept_running() {
+    open_in_time_by_every_clock(false);
+}
+
+fn open_in_time_by_every_clock(restarts: bool) {
+    let (mut script, shard) = after_a_false_time(restarts);
     let leader = shard[0];
     let mut item = script.sign_open(leader, 600_000);
     let Request::Open(open) = &mut item.request else { unreachable!() };

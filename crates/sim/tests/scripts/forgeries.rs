@@ -13,14 +13,20 @@ use rand::{Rng, SeedableRng};
 
 #[test]
 fn no_replica_counts_a_forged_vote_whoever_leads() {
-    seeds("FORGERY_SEEDS", 12).for_each(forge_under_faults);
+    seeds("FORGERY_SEEDS", 12).for_each(|seed| forge_under_faults(seed, fleet::LEVEL));
 }
 
-fn forge_under_faults(seed: u64) {
+/// There a vote counts unchecked, until an audit strikes it.
+#[test]
+fn nor_does_any_at_level_6() {
+    seeds("FORGERY_SEEDS", 12).for_each(|seed| forge_under_faults(seed, 6));
+}
+
+fn forge_under_faults(seed: u64, first_level: fleet::Level) {
     println!("seed {seed}");
     let rng = &mut SmallRng::seed_from_u64(seed);
     let retention_ms = rng.random_bool(0.5).then_some(1000);
-    let mut scenario = Scenario { retention_ms, ..Scenario::calm(5, 5, 1) };
+    let mut scenario = Scenario { retention_ms, first_level, ..Scenario::calm(5, 5, 1) };
     scenario.tuning.checkpoint_ms = *[300, 2000, 30_000].choose(rng).unwrap();
     let mut script = Script::seeded(scenario, seed);
     FIVE.into_iter().for_each(|id| script.world.machine(id).admits_forgeries = true);

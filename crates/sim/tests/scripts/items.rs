@@ -90,6 +90,13 @@ impl Script {
         Item { request, id, subject: Subject::Decision, epoch }
     }
 
+    /// The founding of another committee. It has no time limit, so a leader logs it with no peer's word.
+    pub fn founding(&self, name: &str) -> (Name, Request) {
+        let ((key, member), name) = (quorate_sim::operator(1), name.parse().unwrap());
+        let epoch = Epoch::first(self.world.charter.network(), name, Config::new(vec![member], 1));
+        (name, Request::Found(Arc::new(Link::found(epoch.unwrap(), [key]))))
+    }
+
     pub fn open(&mut self, node: NodeId, life_ms: u64) -> Item {
         let item = self.sign_open(node, life_ms);
         assert_eq!(self.send(node, item.request.clone()), Ok(Outcome::Open));

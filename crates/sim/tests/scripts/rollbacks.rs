@@ -454,44 +454,67 @@ fn an_election_by_every_replica_doubts_nothing_if_most_never_restarted() {
     assert_eq!(script.read(shard[0]).1, 0);
 }
 
+fn last_index(script: &Script, node: NodeId) -> u64 {
+    script.world.replica(node, 0).unwrap().last_index()
+}
+
 /// Before it hears a peer, it writes a second entry at an index of its term that the others have filled.
+/// An open would first wait for their clocks, but a founding does not.
 #[test]
 fn what_a_restored_leader_writes_is_not_taken_for_the_real_log() {
     let mut script = Script::new(Scenario { latency_ms: 10, ..Scenario::calm(3, 3, 1) });
     let leader = script.replicas(0)[0];
     let [real, phantom] = [(); 2].map(|()| script.sign_open(leader, DAY_MS));
-    let snapshot = script.world.snapshot(leader);
+    let (committee, founding) = script.founding("phantom");
+    let (snapshot, shared) = (script.world.snapshot(leader), last_index(&script, leader));
     script.send(leader, real.request.clone()).unwrap();
     script.world.sleep(3000);
     script.world.restore(leader, &snapshot);
-    script.world.submit(leader, 1, phantom.request.clone());
+    script.world.submit(leader, 1, founding);
+    script.world.submit(leader, 2, phantom.request.clone());
+    while script.world.machine(leader).stopped.is_none() {
+        script.world.sleep(1);
+    }
+    assert!(last_index(&script, leader) > shared, "it starts anew with no entry of its own");
     script.world.sleep(10_000);
     assert_eq!(script.replicas(0)[0], leader);
     assert_eq!(script.outcome(leader, &real), Ok(Outcome::Open));
     assert_eq!(script.outcome_in_its_generation(leader, &phantom), Err(Refusal::NoSuchItem));
+    let read = script.insist(leader, Request::Committee { committee });
+    assert_eq!(read, Err(Refusal::NoSuchCommittee));
 }
 
+/// The gap of a known loss has no start. Old disks pass for a restart, whose gap has one.
 #[test]
 fn a_history_owns_up_to_what_was_lost_while_its_last_leader_slept() {
-    let mut script = Script::new(Scenario { refusals: false, ..Scenario::calm(7, 3, 1) });
-    let shard = script.replicas(0);
-    let stray = script.sign_open(shard[0], 60_000);
-    script.world.isolate(&shard[..1]);
-    script.world.machine(shard[0]).paused_until = script.world.now() + 10_000;
-    script.world.sleep(3000);
-    let (opened_ms, lost) = (script.world.time_of_day(), script.approved(shard[1]));
-    // It wakes after the other two have started again, hears the time from them, and logs an open.
-    script.world.cuts.clear();
-    script.cut_power(&shard[1..]);
-    shard[1..].iter().for_each(|id| script.world.machine(*id).disk.wipe());
-    script.start(&shard[1..]);
-    let asleep_ms = script.world.machines[shard[0] as usize].paused_until - script.world.now();
-    script.world.submit_after(asleep_ms + 1, shard[0], 0, stray.request);
-    script.world.sleep(asleep_ms);
-    script.world.sleep(5000);
-    assert_eq!(script.outcome(shard[0], &lost), Err(Refusal::Interrupted));
-    let gaps = script.gaps(shard[0]);
-    assert!(gaps.iter().any(|gap| (gap.from_ms..gap.until_ms).contains(&opened_ms)), "{gaps:?}");
+    for cause in [GapCause::Loss, GapCause::Restart] {
+        let mut script = Script::new(Scenario { refusals: false, ..Scenario::calm(7, 3, 1) });
+        let shard = script.replicas(0);
+        let (stray, (_, founding)) = (script.sign_open(shard[0], 60_000), script.founding("stray"));
+        script.world.isolate(&shard[..1]);
+        script.world.machine(shard[0]).paused_until = script.world.now() + 10_000;
+        let (backups, shared) = (script.back_up(&shard[1..]), last_index(&script, shard[0]));
+        script.world.sleep(3000);
+        let (opened_ms, lost) = (script.world.time_of_day(), script.approved(shard[1]));
+        // It wakes after the other two have started again, hears the time from them, and logs a founding.
+        script.world.cuts.clear();
+        script.cut_power(&shard[1..]);
+        shard[1..].iter().for_each(|id| script.world.machine(*id).disk.wipe());
+        match cause {
+            GapCause::Loss => script.start(&shard[1..]),
+            _ => script.restore(&backups),
+        }
+        let asleep_ms = script.world.machines[shard[0] as usize].paused_until - script.world.now();
+        script.world.submit_after(asleep_ms + 1, shard[0], 0, founding);
+        script.world.submit_after(asleep_ms + 1, shard[0], 1, stray.request);
+        script.world.sleep(asleep_ms + 1);
+        assert!(last_index(&script, shard[0]) > shared, "it has logged nothing");
+        script.world.sleep(4999);
+        assert_eq!(script.outcome(shard[0], &lost), Err(Refusal::Interrupted));
+        let gaps = script.gaps(shard[0]);
+        let mut holding = gaps.iter().filter(|it| (it.from_ms..it.until_ms).contains(&opened_ms));
+        assert!(holding.any(|it| it.cause == cause), "{gaps:?}");
+    }
 }
 
 #[test]

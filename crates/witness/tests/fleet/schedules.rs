@@ -391,6 +391,32 @@ fn a_sweep_by_founders_that_lost_their_disks_waits_for_the_nodes_that_joined_lat
     }
 }
 
+/// The blank ones have lost what they recall too, so they cannot say that the fleet never grew.
+#[test]
+fn a_sweep_that_has_heard_everyone_waits_unless_most_are_not_blank() {
+    for (nodes, blank) in [(3, 1), (3, 2), (3, 3), (4, 1), (4, 2), (5, 2), (5, 3), (6, 3)] {
+        let mut world = World::founded(1, nodes, 1);
+        let head = world.rotate_and_wait(0);
+        world.expect_within(10_000, "gossip", World::has_converged);
+        world.nodes().for_each(|node| world.stop(node));
+        for node in 0..blank {
+            world.restart_wiped(node);
+            world.call(node).admit_blankness();
+        }
+        (blank..nodes).for_each(|node| world.start(node));
+        world.lose_records(0, 0);
+        let leader = world.founding.planned(0)[0];
+        world.elect_unanimously(0, leader);
+        world.run(10_000);
+        if 2 * blank < nodes {
+            assert!(world.is_settled() && world.shards[0].head() == head, "{blank} of {nodes}");
+        } else {
+            assert_eq!(world.shards[0].phase, Phase::Sweeping, "{blank} of {nodes}");
+            assert_eq!(world.witness(leader).unheard(0), (0..blank).collect());
+        }
+    }
+}
+
 /// Two founders missed the growth. The other three are rolled back to just after it, so they know the
 /// new roster and recall nobody beyond it. The ledger that is swept does not name that roster yet.
 #[test]
