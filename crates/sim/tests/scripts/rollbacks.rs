@@ -470,12 +470,19 @@ fn what_a_restored_leader_writes_is_not_taken_for_the_real_log() {
     script.send(leader, real.request.clone()).unwrap();
     script.world.sleep(3000);
     script.world.restore(leader, &snapshot);
+    // Its time of day goes back too. After a leap of that, it would log nothing until it had heard a peer.
+    let machine = script.world.machine(leader);
+    machine.clock_error_ms = machine.monotonic_error_ms;
+    script.world.drop_frames();
+    let (others, until) = (script.others(&[leader]), script.world.now() + 50);
+    script.world.stalls.extend(others.into_iter().map(|id| ((id, leader), until)));
     script.world.submit(leader, 1, founding);
     script.world.submit(leader, 2, phantom.request.clone());
     while script.world.machine(leader).stopped.is_none() {
         script.world.sleep(1);
     }
     assert!(last_index(&script, leader) > shared, "it starts anew with no entry of its own");
+    script.skew(&[leader], 0);
     script.world.sleep(10_000);
     assert_eq!(script.replicas(0)[0], leader);
     assert_eq!(script.outcome(leader, &real), Ok(Outcome::Open));
@@ -496,20 +503,23 @@ fn a_history_owns_up_to_what_was_lost_while_its_last_leader_slept() {
         let (backups, shared) = (script.back_up(&shard[1..]), last_index(&script, shard[0]));
         script.world.sleep(3000);
         let (opened_ms, lost) = (script.world.time_of_day(), script.approved(shard[1]));
-        // It wakes after the other two have started again, hears the time from them, and logs a founding.
-        script.world.cuts.clear();
+        // It wakes after one of the others has started again, hears the time from it, and logs a founding.
+        // It would step down first if both had.
+        script.world.cuts.retain(|(from, to)| ![from, to].contains(&&shard[1]));
         script.cut_power(&shard[1..]);
-        shard[1..].iter().for_each(|id| script.world.machine(*id).disk.wipe());
-        match cause {
-            GapCause::Loss => script.start(&shard[1..]),
-            _ => script.restore(&backups),
+        for (id, backup) in &backups {
+            let disk = &script.world.machine(*id).disk;
+            if cause == GapCause::Loss { disk.wipe() } else { disk.restore(backup) }
         }
+        script.start(&shard[1..2]);
         let asleep_ms = script.world.machines[shard[0] as usize].paused_until - script.world.now();
         script.world.submit_after(asleep_ms + 1, shard[0], 0, founding);
         script.world.submit_after(asleep_ms + 1, shard[0], 1, stray.request);
-        script.world.sleep(asleep_ms + 1);
+        script.world.sleep(asleep_ms + 200);
         assert!(last_index(&script, shard[0]) > shared, "it has logged nothing");
-        script.world.sleep(4999);
+        script.world.cuts.clear();
+        script.start(&shard[2..]);
+        script.world.sleep(4800);
         assert_eq!(script.outcome(shard[0], &lost), Err(Refusal::Interrupted));
         let gaps = script.gaps(shard[0]);
         let mut holding = gaps.iter().filter(|it| (it.from_ms..it.until_ms).contains(&opened_ms));
