@@ -161,5 +161,5 @@ def _is_answered(call: Call) -> bool:
     if call.settled or not isinstance(call.reply, dict) or call.reply.get("code") != "unsettled":
         return call.settled
     is_bare = call.kind in _READS_BY_ID and "generation_id" not in (call.request or {})
-    is_early = call.kind == "vote" and "not on record" in call.reply["details"]["reason"]
+    is_early = call.kind == "vote" and call.is_not_on_record
     return (is_bare or is_early) and call.sent * 1000 < submit_by_ms_of(call.item)

@@ -8,18 +8,25 @@ from .wire import Json
 MOST_REVOKED = 1000
 
 
+def _has_quorum(epoch: Json, approvers: set[str]) -> bool:
+    return bool(wire.weight(epoch, approvers) >= epoch["config"]["rotation_threshold"])
+
+
+def has_old_quorum(parent: Json, approvers: set[str], proposer: str) -> bool:
+    if proposer not in wire.guardians(parent):
+        return _has_quorum(parent, approvers)
+    needed: int = parent["config"]["safeguards"]["recovery"]["threshold"]
+    return len(approvers.intersection(wire.guardians(parent))) >= needed
+
+
 def approves_rotation(
     parent: Json, proposed: Json, approvers: set[str], proposer: str = ""
 ) -> bool:
-    def has_quorum(epoch: Json) -> bool:
-        return bool(wire.weight(epoch, approvers) >= epoch["config"]["rotation_threshold"])
-
-    if proposer in wire.guardians(parent):
-        needed = parent["config"]["safeguards"]["recovery"]["threshold"]
-        old_side = len(approvers.intersection(wire.guardians(parent))) >= needed
-    else:
-        old_side = has_quorum(parent)
-    return old_side and has_quorum(proposed) and wire.added(parent, proposed) <= approvers
+    return (
+        has_old_quorum(parent, approvers, proposer)
+        and _has_quorum(proposed, approvers)
+        and wire.added(parent, proposed) <= approvers
+    )
 
 
 def delay_ms(parent: Json, proposal: Json) -> int:

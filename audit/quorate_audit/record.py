@@ -72,6 +72,12 @@ class Call:
     def settled(self) -> bool:
         return self.done or self.refusal is not None
 
+    @property
+    def is_not_on_record(self) -> bool:
+        """Whether the shard lacks the item, and cannot tell if it is lost or has yet to come."""
+        is_unsettled = isinstance(self.reply, dict) and self.reply.get("code") == "unsettled"
+        return is_unsettled and "not on record" in self.reply["details"]["reason"]
+
 
 @dataclass(slots=True)
 class Trust:

@@ -18,6 +18,7 @@ from .stage import Stage
 
 PYTHON_PAYER = Path(__file__).with_name("python_payer.py")
 LONG_WAIT_MS = 8000
+READ_EVERY_S = 0.05
 REVOKE_SHARE = 0.5
 FREEZE_SHARE = 0.25
 
@@ -69,13 +70,24 @@ async def _keep_probing(stage: Stage, committee: Committee) -> None:
         for node in stage.nodes:
             client.spawn(client.attempt(waiting, node))
         gates = [client.spawn(_ask_the_command(stage, committee, late.request.item))]
-        await committee.executed.wait()
+        await _read_until_a_rotation(stage, committee, early.request.item)
         for node in stage.nodes:
             kind = stage.rng.choice(["decision", "decision", "certificate"])
             client.spawn(client.attempt(Request(kind, name, early.request.item), node))
         gates.append(client.spawn(_ask_the_command(stage, committee, early.request.item)))
         await asyncio.gather(reader.catch_up(), committee.end(late, "approve"))
         await asyncio.wait(gates, timeout=1)
+
+
+async def _read_until_a_rotation(stage: Stage, committee: Committee, item: str) -> None:
+    """Under safeguards, a revocation holds this approval while it waits."""
+    client, read = stage.client, Request("decision", committee.name, item)
+    executed = client.spawn(committee.executed.wait())
+    while not executed.done():
+        if committee.live["config"].get("safeguards"):
+            reading = client.spawn(client.settle(read))
+            await asyncio.wait([executed, reading], return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.wait([executed], timeout=READ_EVERY_S)
 
 
 async def _keep_paying(stage: Stage, committee: Committee) -> None:

@@ -59,6 +59,11 @@ def test_a_lagging_page_may_keep_back_the_proof_of_a_held_approval() -> None:
     assert Rule.FEED_PROOF not in told(thefts.SAMPLE, thefts.let_pages_lag)
 
 
+def test_a_loss_may_hold_references_until_their_committee_rotates() -> None:
+    broken = told(references.SAMPLE, lambda it: references.hold_an_open_after_a_loss(it, 0))
+    assert Rule.ON_HOLD not in broken
+
+
 def test_a_true_watch_breaks_nothing() -> None:
     assert told("crashes", core.watch_all) == set()
 

@@ -1,15 +1,16 @@
 """S: each approval's clearance is that of an epoch which can have been live when it was given."""
 
-from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import count
 from math import inf
 
-from .. import wire
+from .. import proofs, wire
 from ..jury import Jury
 from ..record import HELD, Call, Gate
 from ..wire import Json
 from .history import History, Item
+from .revocations import Revocations
 from .rules import Findings, Rule
 
 
@@ -68,21 +69,21 @@ def tallies(call: Call) -> Iterator[tuple[str, Json, Json]]:
 class Clearances:
     def __init__(self, history: History) -> None:
         self._history = history
-        self._proposed: defaultdict[tuple[str, int], list[Json]] = defaultdict(list)
-        self._voted: defaultdict[str, list[tuple[float, int]]] = defaultdict(lambda: [(-inf, 1)])
-        """By committee, when the first vote for each higher epoch was sent."""
-        self._locked: defaultdict[str, list[tuple[float, Json]]] = defaultdict(list)
-        """By committee, each epoch that was proposed under safeguards, and its first vote."""
+        self._proposed: defaultdict[tuple[str, int], list[tuple[float, Json]]] = defaultdict(list)
+        """By committee and number, each epoch that had a vote, and from when it can be live."""
+        self._revocations = Revocations(history)
         self._approvals: dict[str, tuple[Json, set[str], float] | None] = {}
-        proposals = [item for item in history.items.values() if not item.is_decision and item.votes]
-        for item in sorted(proposals, key=_first_vote):
-            proposed, rises = item.body["next"], self._voted[item.committee]
-            self._proposed[item.committee, proposed["number"]].append(proposed)
-            parent = history.epoch(item.committee, proposed["number"] - 1)
-            if parent and parent["config"].get("safeguards"):
-                self._locked[item.committee].append((_first_vote(item), proposed))
-            if rises[-1][1] < proposed["number"]:
-                rises.append((_first_vote(item), proposed["number"]))
+        for item in (
+            each for each in history.items.values() if not each.is_decision and each.votes
+        ):
+            epoch = item.body["next"]
+            self._proposed[item.committee, epoch["number"]].append(
+                (self._earliest_run(item), epoch)
+            )
+
+    def _earliest_run(self, proposal: Item) -> float:
+        delay_ms = proofs.delay_ms(self._history.parent(proposal), proposal.body)
+        return min(vote.sent for vote in proposal.votes) + delay_ms / 1000
 
     def possible(self, item_id: str, start: float, end: float) -> list[tuple[Json, str]]:
         """The epochs that can have been live while it was both approved and asked about.
@@ -95,22 +96,16 @@ class Clearances:
         if not item or not (approval := self._approvals[item_id]):
             return []
         captured, approvers, complete = approval
-        shown = history.shown_before(item.committee, max(start, complete))[0]
-        found = [
-            (live, _clearance(captured, item.body, approvers, live))
-            for live in self._live_by(item.committee, max(shown, captured["number"]), end)
-        ]
-        clear = [live for live, clearance in found if clearance == "clear"]
-        return found + [(live, "frozen") for live in clear if self._may_be_revoking(live, end)]
-
-    def _may_be_revoking(self, live: Json, end: float) -> bool:
-        """Whether a revocation that has to wait had a vote by then, and is not settled."""
-        pardoned = (live["config"].get("pardon") or {}).get("epoch", 0)
-        return any(
-            sent < end and pardoned < proposed["number"] <= live["number"] + 1
-            for sent, proposed in self._locked[live["committee"]]
-            if not set(wire.revoked(proposed)) <= set(wire.revoked(live))
-        )
+        start = max(start, complete)
+        shown, found = history.shown_before(item.committee, start)[0], []
+        for live in self._live_by(item.committee, max(shown, captured["number"]), end):
+            clearance = _clearance(captured, item.body, approvers, live)
+            is_held = clearance == "clear" and self._revocations.may_hold(live, end)
+            if is_held:
+                found.append((live, "frozen"))
+            if not (is_held and self._revocations.must_hold(live, start, end)):
+                found.append((live, clearance))
+        return found
 
     def may_keep_proof(self, ending: Json, end: float) -> bool:
         """Whether a node that lags can have known, by then, of a revocation that holds it."""
@@ -122,14 +117,16 @@ class Clearances:
 
     def _live_by(self, name: str, oldest: int, end: float) -> list[Json]:
         """The epochs from that number on which can have been live by then."""
-        rises = self._voted[name]
-        newest = max(oldest, rises[bisect_left(rises, (end, 0)) - 1][1])
-        return [
-            live
-            for number in range(oldest, newest + 1)
-            for known in [self._history.epoch(name, number)]
-            for live in ([known] if known else self._proposed[name, number])
-        ]
+        found: list[Json] = []
+        for number in count(oldest):
+            proposed = self._proposed[name, number]
+            due = [epoch for at, epoch in proposed if at < end or number == oldest]
+            if known := self._history.epoch(name, number):
+                due = [known] if number == oldest or known in due else []
+            if not due and number > oldest:
+                break
+            found += due
+        return found
 
     def _approval(self, item: Item) -> tuple[Json, set[str], float] | None:
         """Its epoch, its approvers, and when the last of them first sent that vote."""
@@ -148,10 +145,6 @@ class Clearances:
         complete = max(min((t for by, t in sent if by == key), default=0.0) for key in approvers)
         captured = history.epoch(item.committee, listed[0].judge_number)
         return (captured, approvers, complete) if captured else None
-
-
-def _first_vote(item: Item) -> float:
-    return min(vote.sent for vote in item.votes)
 
 
 def _clearance(captured: Json, body: Json, approvers: set[str], live: Json) -> str:

@@ -132,6 +132,15 @@ class History:
         shard = wire.shard_of(committee, self.record.trust.shards)
         return [each for each in self.record.upsets if each.kind in kinds and shard in each.shards]
 
+    def is_being_restored(self, call: Call) -> bool:
+        """Whether the fleet may have come from a backup, and have yet to close proving."""
+        return any(
+            loss.start < min(backup.restored, call.received)
+            and max(backup.restored, call.sent) < loss.end
+            for loss in self.upsets(call.committee, "loss")
+            for backup in self.record.backups
+        )
+
     def losses_between(self, earlier: Call, later: Call) -> list[Upset]:
         if earlier.committee not in self._losses:
             self._losses[earlier.committee] = self.upsets(earlier.committee, "loss", "restore")

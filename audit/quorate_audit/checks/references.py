@@ -70,6 +70,30 @@ def check(record: Record, findings: Findings) -> None:
     for call in calls:
         if call.kind == "reference" and call.settled:
             judge.check_read(call, by_reference[call.committee, call.request["reference"]])
+    _check_holds(judge.history, findings, calls)
+
+
+def _check_holds(history: History, findings: Findings, calls: list[Call]) -> None:
+    """A loss holds references only until a rotation that was proposed after it."""
+    proposed: dict[str, float] = {}
+    for call in sorted((each for each in calls if each.kind == "propose"), key=lambda c: c.sent):
+        proposed.setdefault(call.item, call.sent)
+    executed = [
+        call
+        for call in calls
+        if call.done and call.item in proposed and call.reply["outcome"] == "executed"
+    ]
+
+    def may_hold(call: Call) -> bool:
+        earlier = (e for e in executed if e.committee == call.committee and e.received < call.sent)
+        drilled = max((proposed[each.item] for each in earlier), default=0.0)
+        losses = history.upsets(call.committee, "loss", "restore")
+        is_lost = any(loss.start < call.received and drilled < loss.end for loss in losses)
+        return (call.kind == "open" and is_lost) or history.is_being_restored(call)
+
+    for call in calls:
+        if call.settled and call.kind in ("open", "propose"):
+            findings.expect(Rule.ON_HOLD, call.refusal != "on_hold" or may_hold(call), call)
 
 
 def _outcome_in(call: Call) -> str | None:

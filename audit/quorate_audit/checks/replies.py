@@ -5,7 +5,7 @@ from ..codes import CODES
 from ..record import Call
 from ..wire import Json
 from .clearances import Clearances
-from .history import History
+from .history import History, precedes
 from .rules import Findings, Rule
 
 
@@ -18,9 +18,12 @@ def check(history: History, findings: Findings) -> None:
         if call.settled and call in history.without_id:
             findings.expect(Rule.NEEDS_ID, not call.done, call)
         elif call.settled and call.kind in ("open", "propose"):
-            findings.expect(
-                Rule.ON_HOLD, call.refusal != "on_hold" or _may_hold(history, call), call
-            )
+            allowed = call.refusal != "on_hold" or history.is_being_restored(call)
+            findings.expect(Rule.ON_HOLD, allowed, call)
+        if call.is_not_on_record and (item := history.items.get(call.item)):
+            # A vote names no generation's id, so this is all that it hears of a forgotten item.
+            is_gone = history.may_be_lost(item, call) or history.may_be_dropped(item, call)
+            findings.expect(Rule.ITEM_KEPT, is_gone or not precedes(item.acknowledged, call), call)
         if call.done and call.kind == "chain":
             for link in call.reply["links"]:
                 parent = history.epoch(call.committee, wire.epoch_of_link(link)["number"] - 1)
@@ -47,16 +50,6 @@ def check_form(findings: Findings, call: Call) -> None:
         shut_out = call.refusal == "unauthenticated"
         if shut_out or call.token is not None:
             findings.expect(Rule.TOKEN, shut_out and call.token is not None, call)
-
-
-def _may_hold(history: History, call: Call) -> bool:
-    """A restore holds everything while it lasts, and a loss holds references from then on."""
-    losses = history.upsets(call.committee, "loss", "restore")
-    losses = [loss for loss in losses if loss.start < call.received]
-    if call.request["body"].get("reference"):
-        return bool(losses)
-    restores = [backup.restored for backup in history.record.backups]
-    return any(loss.start < at < loss.end > call.sent for loss in losses for at in restores)
 
 
 def _is_kept_from_a_lagging_page(clearances: Clearances, page: Call, ending: Json) -> bool:

@@ -53,7 +53,7 @@ class Rule(Enum):
     PRICE = "F", "Only a shard that mostly restarted says interrupted, and only as documented"
     STAYS_INTERRUPTED = "F", "What it called interrupted never runs"
     NEEDS_ID = "F", "A request that signs no generation's id is refused"
-    ON_HOLD = "F", "Only a restore that is under way, or a loss of references, holds a request"
+    ON_HOLD = "F", "A restore holds requests while it lasts, and a loss references until a rotation"
     GENERATION = "F", "The generation changes when most of a shard restarts, and only then"
     LOCK_DELAY = "L", "A rotation or recovery that has to wait executes only after its whole delay"
     LOCK_END = "L", "It never executes once vetoed, and is vetoed only by enough members"

@@ -469,6 +469,13 @@ def open_without_a_generation_id_is_accepted(history: History) -> None:
     call.status, call.reply = 200, done(history, call.kind)[0].reply
 
 
+@breaks(Rule.ITEM_KEPT)
+def vote_is_told_that_its_acknowledged_item_is_not_on_record(history: History) -> None:
+    call = next(call for call in history.record.calls if call.refusal == "not_a_voter")
+    refuse(call, 503, "unsettled", reason="this id is not on record")
+    call.reply["error"] = "unknown"
+
+
 @breaks(Rule.ON_HOLD)
 def open_is_held_after_a_mere_restart(history: History) -> None:
     refuse(done(history, "open")[-1], 409, "on_hold")

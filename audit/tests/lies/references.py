@@ -2,7 +2,7 @@
 
 from quorate_audit.checks.history import History
 from quorate_audit.checks.rules import Rule
-from quorate_audit.record import Call
+from quorate_audit.record import REFERENCED_PREFIX, Call, Upset
 
 from . import breaks, done, refuse
 
@@ -101,3 +101,21 @@ def reference_reads_an_earlier_decision(history: History) -> None:
     first, second = replaced(history)
     reads = [call for call in done(history, "reference") if call.reply["id"] == second.item]
     reads[-1].reply = first.reply
+
+
+def hold_an_open_after_a_loss(history: History, nth: int) -> None:
+    """Claims a loss just before the first open with a reference. To hold that one is no lie."""
+    opens = [call for call in done(history, "open") if call.committee.startswith(REFERENCED_PREFIX)]
+    shards, at = list(range(history.record.trust.shards)), opens[0].sent
+    history.record.upsets.append(Upset("loss", shards, at, at, struck=at))
+    refuse(opens[nth], 409, "on_hold")
+
+
+@breaks(Rule.ON_HOLD, SAMPLE)
+def reference_is_held_after_a_drill(history: History) -> None:
+    hold_an_open_after_a_loss(history, -1)
+
+
+@breaks(Rule.ON_HOLD, SAMPLE)
+def reference_is_held_though_nothing_was_lost(history: History) -> None:
+    refuse(repeated(history), 409, "on_hold")

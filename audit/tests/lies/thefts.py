@@ -2,8 +2,9 @@
 
 from collections.abc import Iterator
 
+from quorate_audit import wire
 from quorate_audit.checks.clearances import Clearances, tallies
-from quorate_audit.checks.history import History
+from quorate_audit.checks.history import History, Item
 from quorate_audit.checks.rules import Rule
 from quorate_audit.record import Call, Gate
 from quorate_audit.wire import Json
@@ -38,6 +39,32 @@ def read_misses_a_revocation(history: History) -> None:
 @breaks(Rule.HELD_IN_READ, SAMPLE)
 def last_vote_misses_a_freeze(history: History) -> None:
     next(surely(history, "vote", "frozen"))[1]["clearance"] = "clear"
+
+
+@breaks(Rule.HELD_IN_READ, SAMPLE)
+def read_misses_a_revocation_that_waits(history: History) -> None:
+    judge = Clearances(history)
+    for call, view in surely(history, "decision", "frozen"):
+        possible = judge.possible(call.item, call.sent, call.received)
+        if not any(live["config"]["frozen"] for live, _ in possible):
+            view["tally"]["clearance"] = "clear"
+            return
+
+
+@breaks(Rule.CLEARANCE_TRUE, SAMPLE)
+def revocation_holds_before_it_has_the_old_quorum(history: History) -> None:
+    def is_under_way(item: Item, call: Call) -> bool:
+        return (
+            history.has_to_wait(item)
+            and wire.revoked(item.body["next"]) != wire.revoked(history.parent(item))
+            and any(vote.done and vote.received < call.sent for vote in item.votes)
+            and history.shown_before(call.committee, call.received)[0] < item.body["next"]["number"]
+        )
+
+    for call, view in surely(history, "decision", "clear"):
+        if any(is_under_way(item, call) for item in history.items_of[call.committee]):
+            view["tally"]["clearance"] = "frozen"
+            return
 
 
 @breaks(Rule.HELD_IN_WAIT, SAMPLE)

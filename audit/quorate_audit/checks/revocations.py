@@ -1,0 +1,87 @@
+"""When a revocation that no epoch shows yet may hold a committee's approvals, and when it must."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from math import inf
+
+from .. import proofs, wire
+from ..record import Call
+from ..wire import Json
+from .history import History, Item
+
+
+@dataclass
+class _Revocation:
+    item: Item
+    keys: set[str]
+    backed: float = inf
+    """If it has to wait, when the old quorum had sent its approvals."""
+    shown: Call | None = None
+    """The first reply that showed it open with them."""
+    vetoed: float = inf
+    """When enough vetoes had been sent."""
+
+
+class Revocations:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._of: defaultdict[str, list[_Revocation]] = defaultdict(list)
+        self._unsettled: dict[int, list[_Revocation]] = {}
+        """By the identity of an epoch of the record, which is far quicker to find than its hash."""
+        for item in (each for each in history.items.values() if not each.is_decision):
+            parent = history.parent(item)
+            if keys := set(wire.revoked(item.body["next"])) - set(wire.revoked(parent)):
+                self._of[item.committee].append(found := _Revocation(item, keys))
+                if history.has_to_wait(item):
+                    _follow_votes(found, parent)
+
+    def may_hold(self, live: Json, end: float) -> bool:
+        """A shard that has lost its log cannot tell which revocations came to wait."""
+        losses = [
+            each for each in self._history.upsets(live["committee"], "loss") if each.start < end
+        ]
+        return any(
+            each.backed < end or any(each.item.first_sent < loss.end for loss in losses)
+            for each in self._left_by(live)
+        )
+
+    def must_hold(self, live: Json, start: float, end: float) -> bool:
+        losses = self._history.upsets(live["committee"], "loss", "restore")
+        return any(
+            each.shown.received < start
+            and end <= each.vetoed
+            and not any(each.shown.sent < loss.end and loss.start < end for loss in losses)
+            for each in self._left_by(live)
+            if each.shown and self._history.parent(each.item) == live
+        )
+
+    def _left_by(self, live: Json) -> list[_Revocation]:
+        """Those proposed up to this epoch, whose keys it has neither revoked nor pardoned."""
+        if (key := id(live)) not in self._unsettled:
+            pardoned = (live["config"].get("pardon") or {}).get("epoch", 0)
+            revoked = set(wire.revoked(live))
+            self._unsettled[key] = [
+                each
+                for each in self._of[live["committee"]]
+                if pardoned < each.item.body["next"]["number"] <= live["number"] + 1
+                and not each.keys <= revoked
+            ]
+        return self._unsettled[key]
+
+
+def _follow_votes(revocation: _Revocation, parent: Json) -> None:
+    item = revocation.item
+    voters: defaultdict[str, set[str]] = defaultdict(set)
+    for vote in sorted((each for each in item.votes if not each.refusal), key=lambda c: c.sent):
+        voters[vote.request["choice"]].add(vote.request["voter"])
+        if proofs.has_old_quorum(parent, voters["approve"], item.body["proposer"]):
+            revocation.backed = min(revocation.backed, vote.sent)
+        if proofs.vetoes_suffice(parent, voters["veto"]):
+            revocation.vetoed = min(revocation.vetoed, vote.sent)
+    backed = (
+        claim.call
+        for claim in item.claims
+        if claim.outcome == "open"
+        and proofs.has_old_quorum(parent, claim.voters("approve"), item.body["proposer"])
+    )
+    revocation.shown = next(backed, None)
