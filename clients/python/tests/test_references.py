@@ -45,3 +45,17 @@ def test_a_server_cannot_pass_off_another_decision(proxy, proxied, committee, al
     )
     with pytest.raises(Invalid, match="another reference"):
         proxied.open(b"pay 400", alice, reference="w-17")
+
+
+def test_an_open_with_no_reference_repeats_none_of_another_process(cli, committee, alice, bob):
+    alice.save(cli.directory / "alice.key")
+    first = cli.json("decision", "open", committee.name, "rent", "-k", "alice.key", "-y")["id"]
+    refused, *others = committee.open_many([b"rent", b"wages", b"wages"], alice)
+    assert (refused.code, refused.details["id"]) == ("equal_decision", first)
+    others += [
+        committee.open(b"wages", alice),
+        committee.open(b"rent", bob),
+        committee.open(b"rent", alice, reference="june"),
+    ]
+    listed = cli.json("decision", "list", committee.name)["decisions"]
+    assert sorted(it["id"] for it in listed) == sorted([first, *(it.id for it in others)])

@@ -9,7 +9,7 @@
 //! - [`feed`] says where a reader begins, and which approval may be paid when.
 //! - A [`watch`] tells each event, through any outage or restart.
 //! - [`guards`] say when a signer abstains, and what a rotation must explain.
-//! - [`Doubts`] are the writes of which a copy may still take effect.
+//! - [`Doubts`] are the writes of which a copy may still take effect. [`equals`] finds what an open would repeat.
 //! - [`Changes`] spell a committee's next configuration, and [`retirement`] plans the votes that drop a key.
 //! - [`visible`] and [`words`] show a person all that a signature would cover.
 //! - [`written`] reads configurations as people write them. A [`plan`] changes thousands at once.
@@ -20,6 +20,7 @@
 
 mod changes;
 mod doubts;
+pub mod equals;
 mod error;
 pub mod feed;
 pub mod guards;

@@ -144,6 +144,7 @@ impl Session {
         let item = Signable::new(view.epoch, Act::Open { terms, payload, reference, rule });
         self.refuse_if_unsettled(&item)?;
         self.require_room_for_a_note(&item)?;
+        self.refuse_if_unreported(&item, signing).await?;
         Ok((item, turn))
     }
 

@@ -19,3 +19,22 @@ So equal opens take turns, by a lock on a file, and the later one goes on only i
 **Left.** A home that cannot be written keeps no note, and nor does another machine. Only a reference makes an open safe to repeat everywhere.
 
 **In 0.9.0** an open without a reference is refused before it is signed, unless its home can be written (`verdicts::an_open_that_cannot_be_noted_needs_a_reference`). `submit` is not, since a file is safe to send twice. Another machine is still left, and so is a disk that fills between that check and the note.
+
+## Another machine
+
+We had argued that nobody can tell a repeated open from a second, equal payment. A model that read the argument answered that both can be refused for a while, since whoever wants the second can give a reference.
+
+**Fix.** Before an open with no reference, [the client core](../../../crates/client-core/src/equals.rs) looks for an equal decision by that opener that is open or under an hour old. It refuses unless this home has reported that one, or this process has sent it.
+Python and TypeScript had no guard at all, even on one machine. A draft for a file has no opener yet, so anyone's decision bars it.
+
+| Option, by reading only | Why not |
+|---|---|
+| The service refuses equal opens | It cannot know which opens were reported. So it would refuse every program of 0.8.0 that opens one payload twice, as the simulator's load and most of our tests do. It alone would see an open that is still on its way |
+| The client derives a reference from the payload and a count | Payers keep references as their record. The count starts again past the retention, so a payer would pass over a new payment |
+| A library looks only before its first open | A queue gives a dead worker's job to one that has long been running |
+
+**Cost.** Each such open, or batch of them, takes one more read in a committee with a short history, and five or more in another. It also takes a certificate for each of up to 256 decisions that the opener made elsewhere. It waits whenever the history does. We did not measure the rate. An open with a reference costs what it did.
+
+**Left.** The look cannot see an open that is still on its way, or was lost, or has ended and is over an hour old, or lies before the opener's last 256. `submit`, Rust's `Client::open` and the bare APIs send what was signed, and do not look.
+
+**Tests.** In [`repeated_opens.rs`](../../../crates/quorate/tests/users/repeated_opens.rs), the first was expected to fail and now passes. The last is expected to fail, for an open on its way. Python's is `test_an_open_with_no_reference_repeats_none_of_another_process`.

@@ -5,6 +5,7 @@
 //! answers `null` if its time is up. It answers with neither if the ask's permit lapsed before any attempt.
 
 mod looks;
+mod repeats;
 
 use super::task::{Ask, ErrorBody, Host};
 use super::{newer, parse};
@@ -164,7 +165,9 @@ pub(super) async fn submit(
     let is_sound = |it: &Outgoing| it.guard.is_none() || matches!(it.write, Write::Vote(_));
     require!(writes.iter().all(is_sound), "only a vote has a guard");
     let mut all = Vec::from_iter(writes.into_iter().map(Sending::begin));
-    let (mut waiting, mut permits) = (Vec::from_iter(&mut all), Permits::default());
+    repeats::refuse(&reader.service, &mut all).await;
+    let mut waiting = Vec::from_iter(all.iter_mut().filter(|it| it.failure.is_none()));
+    let mut permits = Permits::default();
     let (mut elsewhere, mut has_posted) = (false, false);
     while !waiting.is_empty() {
         let guards = Vec::from_iter(waiting.iter().flat_map(|it| it.guard));

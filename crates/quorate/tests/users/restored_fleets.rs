@@ -300,7 +300,7 @@ fn a_restored_fleet_takes_nothing_new_until_its_committee_closes_proving() {
     ["treasury", "vault"].into_iter().for_each(|name| remove_carol(&desk, name));
     let _stopper = lose_and_restore(&desk);
 
-    let open = |key| format!("decision open treasury pay -k {key}.key");
+    let open = |key| format!("decision open treasury later -k {key}.key");
     let propose = "rotation propose treasury --drill -k alice.key";
     let assert_held = |requests: &[&str]| {
         for request in requests {

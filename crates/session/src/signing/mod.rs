@@ -11,6 +11,7 @@ mod done;
 mod equal_opens;
 mod in_force;
 mod orders;
+mod reported;
 mod signable;
 mod submit;
 mod suspicions;

@@ -8,6 +8,7 @@ use crate::error::Stop;
 use crate::session::Session;
 use anyhow::{Context, Result};
 use quorate_crypto::Hash;
+use quorate_protocol::Id;
 use std::fs;
 use std::path::PathBuf;
 
@@ -19,6 +20,7 @@ pub struct Unsettled {
     pub path: PathBuf,
     /// Only for an open that is unsafe to repeat. It is named for the payload, and holds `path`.
     note: Option<PathBuf>,
+    id: Option<Id>,
     /// An earlier run has left it, so a copy may be on its way.
     pub was_sent_before: bool,
 }
@@ -53,7 +55,7 @@ impl Session {
             let left = self.notes_of(&payload).find(|(noted, _)| *noted == path.to_string_lossy());
             left.map_or(self.home().join(format!("{NOTES}/{payload}-{name:.16}")), |(_, note)| note)
         });
-        Unsettled { was_sent_before: path.exists(), path, note }
+        Unsettled { was_sent_before: path.exists(), path, note, id: item.item().map(|(_, id)| id) }
     }
 
     /// For a request that has taken effect. An open stays noted until [`Self::forget_reported`].
@@ -67,7 +69,10 @@ impl Session {
     /// Call it once what became of this session's opens has been shown or recorded. Until then this
     /// home refuses to open their payloads again, unless they have a reference.
     pub fn forget_reported(&self) {
-        self.unreported.lock().expect("no holder panics").drain(..).for_each(Unsettled::forget);
+        for request in self.unreported.lock().expect("no holder panics").drain(..) {
+            request.id.into_iter().for_each(|id| _ = self.note_reported(id));
+            request.forget();
+        }
     }
 
     /// The notes of a payload, each after the path that it holds.
@@ -95,7 +100,7 @@ impl Session {
         let Some((path, note)) = self.notes_of(&name).next() else { return Ok(()) };
         Err(Stop::Undecided(format!(
             "an earlier open of this payload may have gone through; run `quorate submit {path}` to find out, \
-             or delete {} to open another all the same",
+             or give a --reference to open another all the same. The note of it is {}",
             note.display()
         ))
         .into())
