@@ -7,10 +7,11 @@
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::{Clearance, Epoch, EpochNumber, Link};
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// What an approval can rest on.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is what a key did to the decision")]
 pub enum Deed {
     Opened,
@@ -44,7 +45,7 @@ pub fn is_unmarked_incident(parent: &Epoch, child: &Epoch) -> bool {
 }
 
 /// For each power that a key has lost so, the last epoch that took it.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Leavers(BTreeMap<(Deed, PublicKey), EpochNumber>);
 
 impl Leavers {
@@ -53,6 +54,23 @@ impl Leavers {
         let mut all = Self::default();
         links.windows(2).for_each(|step| all.note(step[0].epoch(), step[1].epoch()));
         all
+    }
+
+    /// The same, for links that start at the genesis or just after `trusted`.
+    pub(crate) fn since(trusted: Option<&Epoch>, links: &[Arc<Link>]) -> Self {
+        let mut all = Self::of(links);
+        let step = trusted.zip(links.first()).filter(|(it, first)| first.epoch().follows(it));
+        step.inspect(|(parent, first)| all.note(parent, first.epoch()));
+        all
+    }
+
+    /// For a host, which keeps it beside a verified chain.
+    pub(crate) fn to_text(&self) -> String {
+        hex::encode(postcard::to_stdvec(self).expect("it serialises"))
+    }
+
+    pub(crate) fn from_text(text: &str) -> Option<Self> {
+        postcard::from_bytes(&hex::decode(text).ok()?).ok()
     }
 
     /// Steps may come in any order.

@@ -66,9 +66,15 @@ class Certificate(Signable, frozen=True):
 
         It raises `Invalid` if `live` is another committee's or too old, and if a key that could
         vote is revoked but the receipt does not say who voted. Then fetch the certificate again.
+
+        One epoch does not show who left in a freeze, so pay only after `verify_certificate`.
         """
+        return self._clearance(live, None)
+
+    def _clearance(self, live: Epoch, leavers: str | None) -> Clearance | None:
         given: dict[str, Any] = {"certificate": self._bare(), "held_as": self.held_as or None}
-        return cast(Clearance | None, call("clearance", object, live=live, **given))
+        found = call("clearance", object, live=live, leavers=leavers, **given)
+        return cast(Clearance | None, found)
 
     @property
     def id(self) -> str:

@@ -45,6 +45,8 @@ class VerifiedChain:
     head: Epoch
     hashes: tuple[str, ...]
     """Ends with the hash of `head`."""
+    leavers: str | None = None
+    """The core's record of the keys that left in a freeze, which no single epoch shows."""
 
     @classmethod
     def trusting(cls, epoch: Epoch) -> VerifiedChain:
@@ -72,8 +74,9 @@ def verify_chain(
     that its members gave you. With `genesis="any"`, the chain may be a stranger's.
     """
     proof = {"chain": replace(chain, roster=UNSET), "roster": chain.roster or None}
-    hashes = call("verify_chain", list, trust=trust, trusted=trusted, genesis=genesis, **proof)
-    return VerifiedChain(chain.links[-1].epoch, tuple(hashes))
+    pin = {"trusted": trusted, "genesis": genesis}
+    hashes, leavers = call("verify_chain", list, trust=trust, **pin, **proof)
+    return VerifiedChain(chain.links[-1].epoch, tuple(hashes), leavers)
 
 
 def verify_certificate(
@@ -99,6 +102,6 @@ def verify_certificate(
     activated = chain.hash_at(certificate.epoch.number)
     departed = None if allow_departed else trust.departed
     call("verify_certificate", str, trust=trust, activated=activated, departed=departed, **proof)
-    clearance = None if allow_held else certificate.clearance(chain.head)
+    clearance = None if allow_held else certificate._clearance(chain.head, chain.leavers)
     if clearance in ("frozen", "revoked"):
         raise Held(certificate, clearance)

@@ -2,6 +2,7 @@
 
 use super::{VERIFIER, operations, saved};
 use crate::error::{invalid, require};
+use crate::leavers::Leavers;
 use crate::plan::{self, Plan};
 use crate::trust::check_giver;
 use crate::watch::{Outage, Outages, Sign};
@@ -144,7 +145,10 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             trust: Trust,
             trusted: Option<Epoch>,
             genesis: Option<Genesis>,
-        ) => verify_chain(&chain, &extended(trust, roster)?, trusted.as_ref(), genesis)?,
+        ) => (
+            verify_chain(&chain, &extended(trust, roster)?, trusted.as_ref(), genesis)?,
+            Leavers::since(trusted.as_ref(), &chain.links).to_text(),
+        ),
         // `activated` is the hash that a verified chain has at the number of the captured epoch.
         // An approval whose receipt is by one of `departed` is refused.
         "verify_certificate"(
@@ -159,8 +163,16 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             VerifiedCertificate::check_all(all, &trust, &VERIFIER)?[0].outcome
         },
         // `held_as` is the `clearance` that a saved certificate may carry.
-        "clearance"(certificate: Certificate, live: Epoch, held_as: Option<Clearance>) =>
-            saved::clearance(&certificate, &live, held_as)?,
+        "clearance"(
+            certificate: Certificate,
+            live: Epoch,
+            held_as: Option<Clearance>,
+            leavers: Option<String>,
+        ) => {
+            let leavers = leavers.map_or(Some(Leavers::default()), |it| Leavers::from_text(&it));
+            let leavers = leavers.ok_or_else(|| invalid("that chain is not from `verify_chain`"))?;
+            leavers.judge(&certificate, saved::clearance(&certificate, &live, held_as)?)
+        },
         // All of those at once, on the text of files, so that the host rounds no number in them.
         "verify_saved"(
             chain: String,

@@ -57,8 +57,7 @@ pub(super) fn verify(
     let activated = age.and_then(|age| hashes.iter().rev().nth(age.try_into().ok()?)).copied();
     let checked =
         VerifiedCertificate::check_all(vec![(certificate, activated)], &trust, &VERIFIER)?;
-    let mut leavers = Leavers::of(&chain.links);
-    trusted.inspect(|it| leavers.note(it, chain.links[0].epoch()));
+    let leavers = Leavers::since(trusted, &chain.links);
     let clearance = leavers.judge(&checked[0], clearance(&checked[0], head, held_as)?);
     let certificate = Portable { certificate: &checked[0], roster, clearance: held_as };
     Ok(json!({"head": head, "certificate": certificate, "clearance": clearance}))

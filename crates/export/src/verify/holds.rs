@@ -4,7 +4,7 @@
 
 use super::Findings;
 use anyhow::Result;
-use quorate_client::leavers::{Deed, Leavers};
+use quorate_client::leavers::{Deed, Leavers, removes};
 use quorate_crypto::Hash;
 use quorate_pins::Pins;
 use quorate_protocol::proof::{Certificate, ProofError};
@@ -34,6 +34,15 @@ struct Approval {
 #[derive(Serialize)]
 pub struct Held(pub BTreeMap<Id, Clearance>);
 
+/// What the newest epochs say of the approvals.
+pub struct Judged {
+    pub held: Held,
+    /// No certificate here says who voted for these.
+    pub unvouched: BTreeSet<Id>,
+    /// A key of these has left between their chain's end and the pin, perhaps in a freeze.
+    pub outdated: BTreeSet<Id>,
+}
+
 /// The last epoch of a chain, or its committee's pin if that is later.
 pub fn newest(pins: &Pins, last: &Arc<Epoch>) -> Result<Arc<Epoch>> {
     let pinned = pins.get(last.network(), last.committee())?.and_then(|it| it.verified);
@@ -55,18 +64,20 @@ impl Holds {
         all.push(Approval { id: open.id(), opener, rule, approvers, names_voters, stated });
     }
 
-    /// Judges by the newest epoch of each committee. Also gives those that no certificate here can clear.
+    /// Judges by the newest epoch of each committee.
     pub fn judge<'a>(
         self,
         pins: &Pins,
         chains: impl Iterator<Item = &'a Findings>,
-    ) -> Result<(Held, BTreeSet<Id>)> {
-        let lives = chains
-            .map(|it| Ok((it.committee, (newest(pins, it.last())?, Leavers::of(&it.chain.links)))));
+    ) -> Result<Judged> {
+        let lives = chains.map(|it| {
+            Ok((it.committee, (newest(pins, it.last())?, it.last(), Leavers::of(&it.chain.links))))
+        });
         let newest = lives.collect::<Result<HashMap<Name, _>>>()?;
         let (mut held, mut unvouched) = (BTreeMap::new(), BTreeSet::new());
+        let mut outdated = BTreeSet::new();
         for (captured, approvals) in self.approvals.values() {
-            let (live, leavers) = &newest[&captured.committee()];
+            let (live, last, leavers) = &newest[&captured.committee()];
             let key = |seat: &Seat| captured.members()[usize::from(*seat)].key;
             for Approval { id, opener, rule, approvers, names_voters, stated } in approvals {
                 let jury = Jury::new(captured, *rule, *opener);
@@ -78,6 +89,10 @@ impl Holds {
                 unvouched.extend(found.is_none().then_some(*id));
                 let deeds = approvers.iter().map(|it| (Deed::Approved, *it));
                 let deeds = deeds.chain([(Deed::Opened, key(opener))]);
+                let has_left = |(deed, key)| removes(last, live, deed, &key);
+                if last.config().revoked.is_empty() && deeds.clone().any(has_left) {
+                    outdated.insert(*id);
+                }
                 let found = found.max(leavers.hold(captured.number(), deeds));
                 let gravest = found.max(*stated).filter(|it| *it != Clearance::Clear);
                 held.extend(gravest.map(|it| (*id, it)));
@@ -88,7 +103,8 @@ impl Holds {
                 unvouched.remove(&it.id);
             }
         }
-        Ok((Held(held), unvouched))
+        outdated.retain(|id| !held.contains_key(id));
+        Ok(Judged { held: Held(held), unvouched, outdated })
     }
 }
 

@@ -112,9 +112,15 @@ impl Verified {
             findings.states_all_gaps |=
                 findings.exports.iter().flatten().any(|it| it.dating.is_some());
         }
-        let (held, unvouched) = holds.judge(pins, committees.values())?;
+        let holds::Judged { held, unvouched, outdated } = holds.judge(pins, committees.values())?;
         if let Some(id) = unvouched.first().filter(|_| is_for_paying) {
             bail!(Distrust::Undecided(format!("decision {id}: {}", ProofError::Unvouched)));
+        }
+        if let Some(id) = outdated.first().filter(|_| is_for_paying) {
+            bail!(Distrust::Undecided(format!(
+                "decision {id} rests on a key that has left since this chain ended, and is held if that was in a \
+                 freeze; get a newer chain with `quorate committee history --out`"
+            )));
         }
         Ok(Self { committees, seen, latest, not_approved, held, unvouched, unproven })
     }

@@ -84,7 +84,15 @@ fn every_payer_holds_the_approvals_of_a_key_that_left_in_a_freeze() {
     let id = desk.approve("treasury", "loot", "carol bob");
     let honest = desk.approve("treasury", "rent", "alice bob");
     desk.json(&format!("quorate decision certificate treasury {id} --out loot.json"));
-    ["--freeze", "--remove carol --routine", "--unfreeze"].iter().for_each(|it| desk.rotate(it));
+    for (epoch, change) in (1..).zip(["--freeze", "--remove carol --routine", "--unfreeze"]) {
+        desk.json(&format!("quorate committee history treasury --out chain{epoch}.json"));
+        desk.rotate(change);
+    }
+    desk.json(&format!("quorate decision certificate treasury {honest} --out rent.json"));
+    for old in ["chain1.json", "chain2.json"] {
+        desk.exits(6, &format!("quorate verify --approved {old} loot.json"), "a newer chain");
+        desk.ok(&format!("quorate verify --approved {old} rent.json"));
+    }
     assert_eq!(desk.execute(HELD, "", "retired in an incident"), ["rent"]);
     desk.expect_clearance(&id, Clearance::Revoked);
     desk.ok(&format!("quorate decision wait treasury {honest}"));
