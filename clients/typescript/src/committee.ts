@@ -3,7 +3,7 @@ import type { Client } from "./client.js";
 import { type Handle, call } from "./core.js";
 import { hashOf } from "./epochs.js";
 import { Failure, Invalid } from "./errors.js";
-import { bytesOf, checkFields, checkObject } from "./input.js";
+import { bytesOf, checkFields } from "./input.js";
 import { Decision, type DecisionItem, type ProposalItem, Rotation, signed } from "./items.js";
 import { type Signer, signatureBy } from "./keys.js";
 import { type Portable, VerifiedCertificate, type WithRoster, portable } from "./proofs.js";
@@ -84,7 +84,7 @@ export class Committee {
     const terms = await this.#terms("decision", options);
     const by = { committee: this.name, genesis: this.genesis, opener: opener.publicKey };
     const sign = async (opening: Opening) => {
-      checkObject("an opening", opening);
+      checkFields("an opening", opening, "payload", "reference", "rule");
       const body = { ...opening, ...by, terms: terms(), payload: payloadOf(opening) };
       const { message } = call<Digest>("open", { open: body });
       return unsent({ open: { body, signature: await signatureBy(opener, message, body) } });

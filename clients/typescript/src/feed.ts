@@ -6,7 +6,7 @@
 
 import type { Client } from "./client.js";
 import type { Handle, Session } from "./core.js";
-import { Held } from "./errors.js";
+import { Held, Invalid } from "./errors.js";
 import { checkFields } from "./input.js";
 import { VerifiedCertificate, portable } from "./proofs.js";
 import { type StreamOptions, pinsOf } from "./streams.js";
@@ -61,6 +61,8 @@ export interface FeedPage {
   unpinned: wire.Id[];
   /** Pinned names that the service has with another genesis. Those decisions are `unpinned`. */
   strangers: string[];
+  /** A committee whose chain does not verify against its pin. Its approvals wait until it does. */
+  contradicted: [committee: string, why: string][];
   /** Outcomes that a loss may have brought from before `fromNow`. An approval makes that a gap too. */
   withheld: [committee: string, id: wire.Id][];
 }
@@ -80,6 +82,8 @@ type Page = Omit<FeedPage, "certificates" | "held" | "caughtUp"> & {
 export async function startFeed(client: Client, given: FeedOptions) {
   const pins = pinsOf(given);
   checkFields("a feed's options", given, ...OPTIONS);
+  const lost = OPTIONS.find((it) => (given[it] as unknown) === null);
+  if (lost) throw new Invalid(`\`${lost}\` is null; leave it out if you have none`);
   const { session } = client;
   const options = {
     shard_count: (await client.network(given)).shards.length,

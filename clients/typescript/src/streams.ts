@@ -21,6 +21,9 @@ export function pinsOf({ pinned }: StreamOptions): object {
   if (all.length > 0 && all.every((it) => it instanceof Committee)) {
     return { pinned: all.map((it) => it.handle) };
   }
+  if (all.length === 1 && "genesis" in Object(pinned)) {
+    throw new Invalid("`pinned` takes each genesis under its committee's name, as { NAME: HASH }");
+  }
   // JSON would leave out a genesis that is `undefined`, and so unpin its committee.
   const areGeneses = !Array.isArray(pinned) && all.every((it) => typeof it === "string");
   if (all.length > 0 && areGeneses) return { geneses: pinned };

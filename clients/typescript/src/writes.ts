@@ -96,8 +96,8 @@ export async function after<T>(request: wire.Write, reads: Promise<T>): Promise<
   try {
     return await reads;
   } catch (error) {
-    if (error instanceof Invalid) throw error;
-    const cause = error instanceof Failure ? error : new Unknown("aborted", messageOf(error));
+    const code = error instanceof Invalid ? "bad_answer" : "aborted";
+    const cause = error instanceof Failure ? error : new Unknown(code, messageOf(error));
     return Unknown.about(request, cause);
   }
 }

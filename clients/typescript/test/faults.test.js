@@ -171,6 +171,18 @@ test("a committee that does not verify holds up no other's report", async (t) =>
   await assert.rejects(committee.report(bob.publicKey, alice), { name: "Invalid" });
 });
 
+test("a report that was sent is unknown, and not invalid, if its reply does not verify", async (t) => {
+  const { script, committee, client } = await proxied(t);
+  script("/reports", async (send) => {
+    const reply = await send();
+    reply.epoch.config.threshold = reply.epoch.config.rotation_threshold = 3;
+    return reply;
+  });
+  const [result] = await client.report(bob.publicKey, [committee], alice);
+  assert.deepEqual([result.name, result.code], ["Unknown", "bad_answer"]);
+  assert.equal(result.request.report.stolen, bob.publicKey);
+});
+
 /** Answers as the node did before a freeze, once that answer is too old to act on. */
 const frozenMeanwhile = (committee) => async (send) => {
   const answer = await send();

@@ -1,10 +1,12 @@
 import assert from "node:assert/strict";
+import { createHash, generateKeyPairSync, sign } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { PrivateKey, opener, successor, voter, walletSigner } from "quorate";
+import { PrivateKey, opener, passkeySignature, successor, voter, walletSigner } from "quorate";
 import { loadKey } from "quorate/node";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { call } from "../dist/core.js";
 import { SERVER, phone, servePage } from "./browser.js";
 import { alice, bob, carol, foundOn, startCluster } from "./cluster.js";
 
@@ -195,6 +197,44 @@ test("a member's present key comes before the one that she has replaced", async 
   await dana.tap("Report as stolen");
   await dana.see("NOT frozen until more members report it");
   assert.equal((await committee.reports()).keys[0].key, fresh.publicKey);
+});
+
+/** One private key, as a plain signer and as a passkey. */
+function twins() {
+  const { privateKey: key, publicKey } = generateKeyPairSync("ec", { namedCurve: "P-256" });
+  const public_key = publicKey.export({ type: "spki", format: "der" }).toString("hex");
+  const origin = "https://firm.example";
+  const name = call("passkey_key", { public_key, origin });
+  const sha256 = (bytes) => createHash("sha256").update(bytes).digest();
+  const assertion = (message) => {
+    const challenge = sha256(message).toString("base64url");
+    const clientDataJSON = Buffer.from(JSON.stringify({ type: "webauthn.get", challenge, origin }));
+    const authenticatorData = Buffer.concat([sha256("firm.example"), Buffer.of(5, 0, 0, 0, 1)]);
+    const covered = Buffer.concat([authenticatorData, sha256(clientDataJSON)]);
+    return { authenticatorData, clientDataJSON, signature: sign("sha256", covered, key) };
+  };
+  const plainly = (it) => sign("sha256", it, { key, dsaEncoding: "ieee-p1363" });
+  return {
+    plain: { publicKey: `p256:${name.slice(8, 74)}`, sign: plainly },
+    passkey: { publicKey: name, sign: (it) => passkeySignature(name, it, assertion(it)) },
+  };
+}
+
+test("a passkey that once sat as a plain key is listed once, and not as a former key", async (t) => {
+  const committee = await foundOn(client);
+  const dana = await seated(t, [committee]);
+  const { plain, passkey } = twins();
+  for (const [key, remove] of [
+    [plain, []],
+    [passkey, ["erin"]],
+  ]) {
+    const edits = { remove, add: [voter("erin", key.publicKey)] };
+    await committee.enact(successor(await committee.refresh(), edits), [alice, bob, carol, key]);
+  }
+  await dana.tap("Report a theft");
+  await dana.see("Whose key is stolen?");
+  const rows = await dana.page.locator("a.card", { hasText: "erin" }).allTextContents();
+  assert.deepEqual(rows, [`erin${passkey.publicKey}`]);
 });
 
 test("it shows no committee but by its pin, and no payload that the opener did not sign", async (t) => {

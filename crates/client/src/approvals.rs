@@ -70,6 +70,8 @@ pub struct Approvals {
     unchecked: Option<Outcomes>,
     payer: Payer,
     owing: Owing,
+    /// A frozen approval that came with the gap which was the last turn.
+    untold: Option<Turn>,
     began: Instant,
 }
 
@@ -92,7 +94,16 @@ impl Client {
         let committees = Arc::new(committees);
         let payer = Payer::new(&options, places, committees.clone(), limits);
         let (reader, feed, began) = (self.reader(), self.feed(options).await?, Instant::now());
-        Ok(Approvals { reader, committees, feed, unchecked: None, payer, owing, began })
+        Ok(Approvals {
+            reader,
+            committees,
+            feed,
+            unchecked: None,
+            payer,
+            owing,
+            untold: None,
+            began,
+        })
     }
 }
 
@@ -103,10 +114,18 @@ impl Approvals {
     }
 
     /// After a failure it can be called again, and dropping the future loses nothing.
+    ///
+    /// If one of several committees contradicts its pin, that fails once, and its approvals stay owed.
     pub async fn next(&mut self) -> Result<Turn, Error> {
+        if let Some(turn) = self.untold.take() {
+            return Ok(turn);
+        }
         loop {
             let now_ms = self.began.elapsed().as_millis() as u64;
             if let Some(page) = self.payer.poll_page(&self.reader, now_ms).await? {
+                if let Some((name, why)) = page.notes.contradicted.first() {
+                    return Err(Error::Invalid(format!("the approvals of {name} wait: {why}")));
+                }
                 let turn = self.turn_of(page);
                 self.owing = Owing::of(self.payer.places());
                 if let Some(turn) = turn {
@@ -133,8 +152,12 @@ impl Approvals {
             None => page.held.pop().unzip(),
         };
         if let Some(cause) = page.notes.gap {
-            if let Some(approval) = approval.filter(|_| clearance != Some(Clearance::Frozen)) {
-                self.payer.put_back(page.shard, &approval);
+            match approval {
+                Some(frozen) if clearance == Some(Clearance::Frozen) => {
+                    self.untold = Some(Turn::Held(frozen.into(), Clearance::Frozen));
+                }
+                Some(approval) => self.payer.put_back(page.shard, &approval),
+                None => {}
             }
             return Some(Turn::Gap(cause));
         }

@@ -28,8 +28,12 @@ pub fn nonce() -> Nonce {
 /// Fresh terms for an open or proposal that is sent at once, and expires after `life_ms`.
 ///
 /// Read `committee` just before: its generation changes whenever most of its shard restarts.
+/// If this machine's clock is a minute slow, the request is refused as too late. [`Client::terms`] allows for that.
 pub fn terms(committee: &CommitteeView, life_ms: Millis) -> Terms {
-    let now_ms = now_ms();
+    terms_at(now_ms(), committee, life_ms)
+}
+
+fn terms_at(now_ms: Millis, committee: &CommitteeView, life_ms: Millis) -> Terms {
     Terms {
         generation: committee.generation,
         generation_id: committee.generation_id,
@@ -246,6 +250,19 @@ impl Client {
     pub async fn committee_now(&self, committee: Name) -> Result<(CommitteeView, Permit), Failure> {
         let (response, permit) = self.start_timed(Request::Committee { committee }).await;
         of_kind!(response.answer?, Reply::Committee(view) => (view, permit))
+    }
+
+    /// As [`terms`], but counted from the shard's time if this machine's clock is behind that.
+    pub async fn terms(
+        &self,
+        committee: &CommitteeView,
+        life_ms: Millis,
+    ) -> Result<Terms, Failure> {
+        let name = Some(committee.epoch.committee());
+        let selection = stream::Selection { committee: name, ..Default::default() };
+        let now = stream::FeedQuery { selection, from_now: true, ..Default::default() };
+        let shard_ms = self.outcomes(now).await?.bookmark.time_ms;
+        Ok(terms_at(shard_ms.max(now_ms()), committee, life_ms))
     }
 
     /// At most `limit` links, not verified.

@@ -39,6 +39,7 @@ mod limits;
 mod lists;
 mod options;
 mod reports;
+mod rest;
 mod rounds;
 mod service;
 mod tray;

@@ -1,5 +1,6 @@
 //! Waiting out a credential's limits.
 
+use crate::rest::Rest;
 use crate::{Client, Permit};
 use futures_util::future::{Either, FutureExt, OptionFuture};
 use quorate_protocol::{Failure, Refusal, Request, Response};
@@ -89,6 +90,7 @@ impl Client {
         let again = self.outlasts_limits.then(|| Box::new((self.clone(), request.clone())));
         // A read that asks to wait is in no hurry. Those of a feed's many shards would leave no first try for a payer.
         let turn = (request.wait_ms() > 0).then(|| self.lines.of(&request).turn_behind_others());
+        let rest = Rest::after(&request);
         let first = match turn.flatten() {
             None => Either::Left(self.start(request)),
             Some(turn) => {
@@ -98,6 +100,9 @@ impl Client {
         };
         async move {
             let mut response = first.await;
+            if let Some(until) = rest.and_then(|it| it.until(&response)) {
+                Box::pin(sleep_until(until)).await;
+            }
             let Some((client, request)) = again.as_deref() else { return (response, permit) };
             let since = Instant::now();
             let mut gap_now = gap(request, response.answer.as_ref().err());

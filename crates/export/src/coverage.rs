@@ -104,9 +104,11 @@ pub struct Coverage {
     pub dating: Option<Dating>,
     /// Where the shard was when the export began, for `--after`.
     pub(super) bookmark: Option<Box<Bookmark>>,
-    /// The proposals that were open, if it was read from an export that had no `--until`.
+    /// If it was read from an export: the proposals that were open, and any `--until`.
     #[serde(skip)]
-    open_proposals: Option<Vec<Id>>,
+    open_proposals: Vec<Id>,
+    #[serde(skip)]
+    asked_until_ms: Option<Millis>,
 }
 
 impl Coverage {
@@ -137,20 +139,25 @@ impl Coverage {
             other_gaps,
             dating: page.dating.clone(),
             bookmark: None,
-            open_proposals: None,
+            open_proposals: Vec::new(),
+            asked_until_ms: None,
         }
     }
 
-    /// Whether all that the retention has dropped had ended when this export began.
+    /// Whether all that the retention has dropped had ended when this export began, and opened before its end.
     pub(super) async fn has_all_that_is_dropped(
         &self,
         client: &Client,
         committee: Name,
     ) -> Result<bool> {
-        let (Some(began), Some(open)) = (self.bookmark.as_deref(), &self.open_proposals) else {
-            return Ok(false);
-        };
-        for &id in open {
+        let Some(began) = self.bookmark.as_deref() else { return Ok(false) };
+        if let Some(until_ms) = self.asked_until_ms {
+            let gaps = crate::listing::end(client, committee).await?.gaps;
+            if gaps.iter().any(|it| it.cause == GapCause::Retention && it.until_ms >= until_ms) {
+                return Ok(false);
+            }
+        }
+        for &id in &self.open_proposals {
             match client.proposal(committee, id).await {
                 Err(Failure::Refused(_)) => return Ok(false),
                 found => drop(found?),
@@ -165,19 +172,21 @@ impl Coverage {
 
     /// That of each section of an export, which is taken at its word. It must have one of `committees`.
     pub fn read(path: &Path, committees: &[Name]) -> Result<BTreeMap<Name, Self>> {
-        let (mut all, mut open, mut proposals) = (BTreeMap::new(), None, None);
+        let (mut all, mut open, mut proposals) = (BTreeMap::new(), None, Vec::new());
+        let mut asked_until_ms = None;
         let broken = || Refused::Usage("it is not a whole audit export".into());
         let values = serde_json::Deserializer::from_reader(quorate_files::open_text(path)?);
         for value in values.into_iter::<Box<RawValue>>() {
             match (serde_json::from_str(value.map_err(|_| broken())?.get()), open) {
                 (Ok(Entry::Export { committee, until_ms, .. }), None) => {
-                    (open, proposals) = (Some(committee), until_ms.is_none().then(Vec::new));
+                    (open, asked_until_ms) = (Some(committee), until_ms);
                 }
                 (Ok(Entry::Proposal(it)), Some(_)) if it.outcome == Outcome::Open => {
-                    proposals.iter_mut().for_each(|all| all.push(it.id));
+                    proposals.push(it.id);
                 }
                 (Ok(Entry::End { coverage: Some(it), .. }), Some(committee)) => {
-                    all.insert(committee, Self { open_proposals: proposals.take(), ..it });
+                    let open_proposals = std::mem::take(&mut proposals);
+                    all.insert(committee, Self { open_proposals, asked_until_ms, ..it });
                     open = None;
                 }
                 (Ok(Entry::Export { .. } | Entry::End { .. }), _) | (_, None) => bail!(broken()),

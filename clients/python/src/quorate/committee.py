@@ -209,7 +209,7 @@ class Committee:
         reports = cast(Reports, self.client.submit(request))
         try:
             self.check_activated(reports.epoch.number, reports.epoch.hash)
-        except Failure as failure:
+        except (Failure, Invalid) as failure:
             raise Unknown.about(request, failure) from None
         return reports
 
@@ -281,7 +281,7 @@ class Committee:
             return Decision(self, request.body, reply.epoch_hash)
         try:
             return self._run("opened", DecisionItem, open=request.body, reply=reply).of(self)
-        except Failure as failure:
+        except (Failure, Invalid) as failure:
             # The decision did open, so a failure to read its epoch must not pass for a refusal.
             raise Unknown.about(request, failure) from None
 

@@ -89,7 +89,9 @@ class Unknown(Failure):
     request: Request | None = None
 
     @classmethod
-    def about(cls, request: Request, cause: Failure) -> Unknown:
+    def about(cls, request: Request, cause: Failure | Invalid) -> Unknown:
+        if isinstance(cause, Invalid):
+            cause = cls("bad_answer", str(cause))
         unknown = cls(cause.code, cause.message, cause.details)
         unknown.request = request
         return unknown

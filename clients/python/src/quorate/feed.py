@@ -59,6 +59,8 @@ class FeedPage:
 
     It may instead have been open then. If one of them is approved, the `gap` is `loss`.
     """
+    contradicted: tuple[tuple[str, str], ...] = ()
+    """A committee whose chain does not verify against its pin, and why. Its approvals wait."""
 
 
 class _Started(Struct):
@@ -94,6 +96,7 @@ class _Page(Struct):
     unrecognized: tuple[str, ...]
     unpinned: tuple[str, ...]
     withheld: tuple[tuple[str, str], ...]
+    contradicted: tuple[tuple[str, str], ...]
     epochs: list[Raw]
     rosters: list[Raw]
     certificates: list[_Lean]
@@ -113,7 +116,7 @@ class _Page(Struct):
                 held.append(Held(certificate, it.held))
             else:
                 clear.append(certificate)
-        lacking = self.unrecognized, tuple(held), self.unpinned, self.withheld
+        lacking = self.unrecognized, tuple(held), self.unpinned, self.withheld, self.contradicted
         return FeedPage(self.shard, clear, self.bookmark, self.gap, self.caught_up, *lacking)
 
 
@@ -186,6 +189,9 @@ class Feed:
             take, self._to_take, now_ms = self._to_take, None, time.monotonic_ns() // 1_000_000
             given = self._core.poll("next_page", _Page, feed=self._handle, now_ms=now_ms, take=take)
             if given:
+                # Such a page has no certificate, so a warning delays no payment.
+                for name, why in given.contradicted:
+                    warn_of(f"each approval of {name}, for now", why)
                 return given.whole()
             self._await_a_fetch()
         raise StopIteration

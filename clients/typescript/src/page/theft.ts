@@ -26,16 +26,19 @@ const holdersOf = ({ config }: wire.Epoch) => [
   ...(config.safeguards?.recovery?.guardians ?? []),
 ];
 
+/** A P-256 point is one key, whether it is written plainly or as a passkey at any origin. */
+const identityOf = (key: wire.PublicKey) => key.replace(/^passkey:(.{66}).*/, "p256:$1");
+
 /** Past seats count too, since an unpaid approval may rest on a key that has left. */
 async function seatsOf(committee: Committee, signal: AbortSignal) {
   const live = await committee.refresh({ signal });
   const all = live.number > 1 ? (await committee.chain({ signal })).links.map(epochOf) : [live];
-  const revoked = new Set(live.config.revoked);
-  const present = new Set(holdersOf(live).map((it) => it.key));
+  const revoked = new Set(live.config.revoked?.map(identityOf));
+  const present = new Set(holdersOf(live).map((it) => identityOf(it.key)));
   return all
     .flatMap(holdersOf)
-    .filter((it) => !revoked.has(it.key))
-    .map((it) => ({ ...it, sits: present.has(it.key) }));
+    .filter((it) => !revoked.has(identityOf(it.key)))
+    .map((it) => ({ ...it, sits: present.has(identityOf(it.key)) }));
 }
 
 /** The pinned committees in which `key` has a seat. Each shard that is away is added to `unread`. */
@@ -56,11 +59,13 @@ async function colleagues(visit: MemberVisit) {
   const add = async (name: string) => {
     const it = await committee(name);
     for (const { key, name, sits } of await seatsOf(it, signal)) {
-      const holder = holders.get(key) ?? { key, names: new Set(), committees: [], sits };
-      holder.sits ||= sits;
-      holder.names.add(key === signer.publicKey ? `${name} (you)` : name);
+      const identity = identityOf(key);
+      const holder = holders.get(identity) ?? { key, names: new Set(), committees: [], sits };
+      // The seats come oldest first, so this leaves its present spelling.
+      if (sits) Object.assign(holder, { key, sits });
+      holder.names.add(identity === identityOf(signer.publicKey) ? `${name} (you)` : name);
       if (holder.committees.at(-1) !== it) holder.committees.push(it);
-      holders.set(key, holder);
+      holders.set(identity, holder);
     }
   };
   await inTurns(names, async (name) => {

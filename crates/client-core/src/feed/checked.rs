@@ -19,6 +19,9 @@ pub struct Notes {
     pub unpinned: Vec<Id>,
     /// Pinned names under which the service has a committee with another genesis. Its decisions are `unpinned`.
     pub strangers: Vec<Name>,
+    /// Committees whose chains do not verify against their pins, each with the reason. Their approvals are owed
+    /// until they do, and other outcomes in such an epoch are `unpinned`. Each is told once, on an empty page.
+    pub contradicted: Vec<(Name, String)>,
     /// Outcomes that a loss may have brought from before `from_now`. If one is approved, the gap is `Loss`.
     pub withheld: Vec<(Name, Id)>,
 }
@@ -45,7 +48,9 @@ pub(super) struct Entry {
     /// Resumes just after it.
     pub bookmark: Bookmark,
     pub committee: Committee,
-    pub certificate: VerifiedCertificate,
+    pub is_approval: bool,
+    /// Or why its epoch does not verify against the pin.
+    pub certificate: Result<VerifiedCertificate, String>,
 }
 
 impl CheckedPage {
@@ -89,31 +94,33 @@ impl CheckedPage {
             let found = match ending.proof {
                 // The service may keep a held approval's proof out of the feed.
                 None if is_approval && !tally.may_act() => {
-                    approval(reader, &committee, id).await?.map(VerifiedCertificate::into_inner)
+                    let found = approval(reader, &committee, id).await;
+                    found.map(|it| it.map(VerifiedCertificate::into_inner))
                 }
                 _ => {
-                    let captured = reader.epoch(&committee, tally.epoch).await?;
-                    ending.into_certificate(captured).ok_or(GapCause::Retention)
+                    let captured = reader.epoch(&committee, tally.epoch).await;
+                    captured.map(|it| ending.into_certificate(it).ok_or(GapCause::Retention))
                 }
             };
             match found {
-                Ok(certificate) => {
+                Ok(Ok(certificate)) => {
                     require!(certificate.open.body.id() == id, "the proof is of another decision");
                     certificates.push((committee.clone(), certificate));
-                    places.push((id, after, committee));
+                    places.push((id, after, committee, is_approval, Ok(())));
                 }
-                Err(cause) => notes.lack(cause),
+                Ok(Err(cause)) => notes.lack(cause),
+                Err(why) => {
+                    let why = committees.set_aside(why)?;
+                    places.push((id, after, committee, is_approval, Err(why)));
+                }
             }
         }
-        let verified = places.into_iter().zip(reader.verify(certificates).await?);
-        let left = verified
-            .map(|((id, bookmark, committee), certificate)| Entry {
-                id,
-                bookmark,
-                committee,
-                certificate,
-            })
-            .collect();
+        let mut verified = reader.verify(certificates).await?.into_iter();
+        let entry = |(id, bookmark, committee, is_approval, found): (_, _, _, _, Result<_, _>)| {
+            let certificate = found.map(|()| verified.next().expect("each has been verified"));
+            Entry { id, bookmark, committee, is_approval, certificate }
+        };
+        let left = places.into_iter().map(entry).collect();
         Ok(Self { shard, bookmark, is_caught_up, notes, left })
     }
 }

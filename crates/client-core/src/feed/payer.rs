@@ -9,7 +9,7 @@
 use super::checked::{CheckedPage, Entry, Notes, approval};
 use super::{FeedOptions, LOOK_EVERY_MS, Place, Wait, Word};
 use crate::{Committee, Committees, Error, Permits, Reader, Service, VerifiedCertificate};
-use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
 use quorate_protocol::{Clearance, Failure, Millis, Name, ShardId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -48,6 +48,9 @@ pub struct Payer {
     in_hand: VecDeque<CheckedPage>,
     /// Committees whose last read failed. Their approvals are owed until they answer again.
     silent: BTreeSet<Name>,
+    /// Those of them that contradict their pins, and the notices of that which are yet to be given.
+    contradicted: BTreeSet<Name>,
+    notices: VecDeque<Page>,
     /// What is left of the present round of looks for thaws.
     to_look_at: VecDeque<(ShardId, Name)>,
     /// When the next round is due. It is set at the first call after a round, since that may be slow.
@@ -72,6 +75,8 @@ impl Payer {
             places,
             in_hand: VecDeque::new(),
             silent: BTreeSet::new(),
+            contradicted: BTreeSet::new(),
+            notices: VecDeque::new(),
             to_look_at: VecDeque::new(),
             look_at_ms: Some(0),
         }
@@ -100,6 +105,10 @@ impl Payer {
         reader: &Reader<impl Service>,
         now_ms: Millis,
     ) -> Result<Option<Page>, Error> {
+        // A page is saved by its shard's place, so there must be one.
+        if let Some(notice) = self.notices.pop_front_if(|it| self.places.contains_key(&it.shard)) {
+            return Ok(Some(notice));
+        }
         if self.to_look_at.is_empty()
             && now_ms >= *self.look_at_ms.get_or_insert(now_ms + LOOK_EVERY_MS)
         {
@@ -114,9 +123,19 @@ impl Payer {
                 return Ok(Some(page));
             }
             self.to_look_at.pop_front();
-            found?;
+            if let Err(why) = found {
+                self.set_aside(shard, name, self.committees.set_aside(why)?);
+            }
         }
         self.next_in_hand(reader).await
+    }
+
+    fn set_aside(&mut self, shard: ShardId, name: Name, why: String) {
+        self.silent.insert(name);
+        if self.contradicted.insert(name) {
+            let notes = Notes { contradicted: vec![(name, why)], ..Notes::default() };
+            self.notices.push_back(Page { shard, notes, ..Page::default() });
+        }
     }
 
     /// Reads the committees of the first page, as far as one permit and the size of a page allow.
@@ -126,16 +145,18 @@ impl Payer {
         reader: &Reader<impl Service>,
     ) -> Result<(usize, BTreeMap<Name, Option<Wait>>), Error> {
         let (rest, service, mut permits) = (&self.in_hand[0], &reader.service, Permits::default());
+        let (shard, bookmark, length) = (rest.shard, rest.bookmark, rest.left.len());
         let approvals =
-            rest.left.iter().enumerate().filter(|it| it.1.certificate.outcome == Outcome::Approved);
-        let approvals = Vec::from_iter(approvals.map(|(at, it)| (at, &it.committee)));
+            rest.left.iter().enumerate().filter(|(_, it)| it.is_approval && it.certificate.is_ok());
+        let approvals = approvals.take(self.options.approvals_per_page.max(1).saturating_add(1));
+        let approvals = Vec::from_iter(approvals.map(|(at, it)| (at, it.committee.clone())));
         let mut permit = permits.next(service).await?;
         loop {
-            let (mut count, mut waits) = (rest.left.len(), BTreeMap::new());
-            for (nth, &(at, committee)) in approvals.iter().enumerate() {
+            let (mut count, mut waits) = (length, BTreeMap::new());
+            for (nth, &(at, ref committee)) in approvals.iter().enumerate() {
                 let name = committee.name();
                 let needs_read = !waits.contains_key(&name)
-                    && !self.owes(rest.shard, &name)
+                    && !self.owes(shard, &name)
                     && !self.silent.contains(&name);
                 let is_late = needs_read && !waits.is_empty() && !permit.has_room(service.now());
                 if is_late || nth == self.options.approvals_per_page.max(1) {
@@ -143,9 +164,12 @@ impl Payer {
                     break;
                 }
                 if needs_read {
-                    let read = self.refresh(reader, committee, rest.shard, rest.bookmark).await;
+                    let read = self.refresh(reader, committee, shard, bookmark).await;
                     self.silent.extend(matches!(read, Err(Error::Failure(_))).then_some(name));
-                    waits.insert(name, read?);
+                    match read {
+                        Ok(wait) => _ = waits.insert(name, wait),
+                        Err(why) => self.set_aside(shard, name, self.committees.set_aside(why)?),
+                    }
                 }
             }
             if waits.is_empty() || permit.left_ms(service.now()) > 0 {
@@ -168,10 +192,21 @@ impl Payer {
         let mut page = Page { shard, notes: std::mem::take(&mut rest.notes), ..Page::default() };
         page.notes.gap = has_lost.then_some(GapCause::Loss).or(page.notes.gap);
         let place = self.places.entry(shard).or_default();
-        for Entry { id, bookmark, committee, certificate } in rest.left.drain(..count) {
+        let mut flaws = Vec::new();
+        for Entry { id, bookmark, committee, is_approval, certificate } in rest.left.drain(..count)
+        {
             let name = committee.name();
+            let Ok(certificate) = certificate.map_err(|why| flaws.push((name, why))) else {
+                place.bookmark = bookmark;
+                match is_approval {
+                    true => place.owed.entry(name).or_default().push_back(id),
+                    false => page.notes.unpinned.push(id),
+                }
+                continue;
+            };
             let is_held = waits.get(&name) == Some(&Some(Wait::Thaw));
             let clearance = committee.clearance(&certificate, is_held);
+            let certificate = certificate.marked(clearance);
             place.bookmark = bookmark;
             match clearance {
                 None => page.certificates.push(certificate),
@@ -191,6 +226,7 @@ impl Payer {
             (place.bookmark, page.is_caught_up) = (bookmark, rest.is_caught_up);
             self.in_hand.pop_front();
         }
+        flaws.into_iter().for_each(|(name, why)| self.set_aside(shard, name, why));
         Ok(Some(page))
     }
 
@@ -224,7 +260,9 @@ impl Payer {
                         break wait;
                     }
                 };
-                match committee.clearance(&certificate, wait == Some(Wait::Thaw)) {
+                let clearance = committee.clearance(&certificate, wait == Some(Wait::Thaw));
+                let certificate = certificate.marked(clearance);
+                match clearance {
                     // The feed's next page tells of the loss, which must come first.
                     _ if wait == Some(Wait::Feed) => return Ok(None),
                     Some(Clearance::Revoked) => page.held.push((certificate, Clearance::Revoked)),
@@ -236,6 +274,7 @@ impl Payer {
         }
         self.pass(shard, page.notes.gap)?;
         self.silent.remove(&name);
+        self.contradicted.remove(&name);
         let owed = &mut self.places.entry(shard).or_default().owed;
         owed.entry(name).or_default().pop_front();
         if owed[&name].is_empty() {

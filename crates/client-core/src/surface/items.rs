@@ -1,6 +1,5 @@
 //! Decisions and proposals that are ready to be voted on, and their ends.
 
-use super::saved::Marked;
 use super::task::{Ask, Host};
 use crate::error::require;
 use crate::{Committee, Error, Live, Permits, Reader, VerifiedCertificate};
@@ -47,7 +46,7 @@ impl From<VerifiedCertificate> for Item {
 
 #[derive(Serialize)]
 pub(super) struct Ending {
-    proof: Marked<VerifiedCertificate>,
+    proof: VerifiedCertificate,
     roster: Option<Arc<RosterHistory>>,
     /// That of an approval, by a read of the committee that followed all else, and whose permit is good.
     clearance: Option<Clearance>,
@@ -188,7 +187,7 @@ impl Reader<Host> {
             is_judged = permit.is_good();
         }
         let clearance = of.clearance(&proof, is_revoking);
-        Ok(Some(Ending { proof: Marked::new(proof, clearance), roster, clearance }))
+        Ok(Some(Ending { proof: proof.marked(clearance), roster, clearance }))
     }
 
     pub(super) async fn rotation(

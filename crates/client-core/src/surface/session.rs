@@ -4,7 +4,6 @@ use super::feeds::{Feed, FeedArguments};
 use super::inboxes::Inbox;
 use super::items::{Item, Sought, Timing};
 use super::positions::Saved;
-use super::saved::Marked;
 use super::task::{Host, Task};
 use super::watches::{self, Watching};
 use super::writes::{self, Outgoing};
@@ -62,109 +61,109 @@ impl Session {
         json: Vec<u8>,
     ) -> Result<Vec<u8>, Error> {
         operations! { name.as_str(), &json;
-                    // These read nothing. Release each handle once its owner is gone.
-                    "trust"() => self.roster.learned().trust,
-                    "trusting"(epoch: Arc<Epoch>) => hold(Committee::trusting(epoch)),
-                    "is_good"(permit: Permit) => permit.is_good(),
-                    "release"(handle: Handle) => lock(&HELD).values.remove(&handle).is_some(),
-                    // The last verified epoch, or null if that has the hash `unless`.
-                    "head"(committee: Handle, unless: Option<Hash>) =>
-                        Some(pin(committee)?.head()).filter(|it| Some(it.hash()) != unless),
+            // These read nothing. Release each handle once its owner is gone.
+            "trust"() => self.roster.learned().trust,
+            "trusting"(epoch: Arc<Epoch>) => hold(Committee::trusting(epoch)),
+            "is_good"(permit: Permit) => permit.is_good(),
+            "release"(handle: Handle) => lock(&HELD).values.remove(&handle).is_some(),
+            // The last verified epoch, or null if that has the hash `unless`.
+            "head"(committee: Handle, unless: Option<Hash>) =>
+                Some(pin(committee)?.head()).filter(|it| Some(it.hash()) != unless),
 
-                    // The methods of `Reader`.
-                    "committee"(name: Name, genesis: Option<Hash>, trusted: Option<Arc<Epoch>>) =>
-                        hold(reader.committee(name, genesis, trusted).await?),
-                    "live"(committee: Handle) => reader.live(&pin(committee)?).await?,
-                    "epoch"(committee: Handle, number: EpochNumber) =>
-                        reader.epoch(&pin(committee)?, number).await?,
-                    "check_activated"(committee: Handle, number: EpochNumber, hash: Hash) =>
-                        reader.check_activated(&pin(committee)?, number, hash).await.map(|()| true)?,
-                    "chain"(committee: Handle, times: bool) => {
-                        let chain = reader.chain(&pin(committee)?, times).await?;
-                        // Each page may have come from another node.
-                        let mut roster = reader.history_for(&chain.receipt).await?;
-                        for page in &chain.time_receipts {
-                            roster = reader.history_for(&page.receipt).await?.or(roster);
-                        }
-                        json!({"proof": chain, "roster": roster})
-                    },
-                    // With `portable`, it adds the roster's history if an offline verifier would need that.
-                    "certificate"(committee: Handle, id: Id, portable: bool) => {
-                        let of = pin(committee)?;
-                        let proof = reader.certificate(&of, id).await?;
-                        let roster = if portable { reader.history_for(&proof.receipt).await? } else { None };
-                        if proof.clearance(&of.head()).is_some() {
-                            reader.live(&of).await?;
-                        }
-                        // Only a hold that lasts for ever is marked.
-        let clearance = of.clearance(&proof, false);
-                        json!({"proof": Marked::new(proof, clearance), "roster": roster})
-                    },
-                    "verify"(committee: Handle, certificate: Certificate) =>
-                        reader.verify(vec![(pin(committee)?, certificate)]).await?[0].outcome,
-                    "check_next"(committee: Handle, next: Epoch) =>
-                        reader.check_next(&pin(committee)?, &next).await.map(|()| true)?,
-                    "check_added_keys"(committee: Handle, next: Epoch) =>
-                        reader.check_added_keys(&pin(committee)?, &next).await.map(|()| true)?,
-                    "check_proposal"(committee: Handle, proposal: Signed<Proposal>) =>
-                        reader.check_proposal(&pin(committee)?, &proposal).await.map(|()| true)?,
-
-                    // Decisions and proposals, as `items.rs` gives them.
-                    "terms"(committee: Handle, timing: Timing) =>
-                        timing.terms(&reader, &pin(committee)?).await?,
-                    "opened"(committee: Handle, open: Open, reply: Opened) =>
-                        reader.opened(&pin(committee)?, open, reply).await?,
-                    "decision"(committee: Handle, id: Id) => reader.decision(&pin(committee)?, id).await?,
-                    "find"(committee: Handle, reference: Reference) =>
-                        reader.find(&pin(committee)?, reference).await?,
-                    "rotation"(committee: Handle, item: Sought) =>
-                        Item::Proposal { seen: reader.rotation(&pin(committee)?, item).await? },
-                    "status"(committee: Handle, subject: Subject, item: Sought) =>
-                        reader.status(&pin(committee)?, subject, item).await?,
-                    "reports"(committee: Handle) => reader.standing_reports(&pin(committee)?).await?,
-                    // It gives null if the decision is still open after the wait.
-                    "ending"(committee: Handle, item: Sought) =>
-                        reader.ending(&pin(committee)?, item).await?,
-                    "review"(committee: Handle, subject: Subject, item: Sought, voter: PublicKey) =>
-                        reader.review(&pin(committee)?, subject, item, &voter).await?,
-                    // At most one batch. `writes.rs` says how to answer its asks.
-                    "submit"(writes: Vec<Outgoing>) => writes::submit(&reader, writes).await?,
-
-                    // A page of a list, as `pages.rs` gives it. The query is that of the HTTP API.
-                    "committees"(query: Value) =>
-                        reader.service.page::<reply::Committees>("/committees", query).await?,
-                    "proposals"(query: Value) => reader.service.page::<Proposals>("/proposals", query).await?,
-                    "history"(name: Name, query: Option<Value>) => reader.service.history(name, query).await?,
-
-                    // The host follows `/inbox`, and passes on the data of its events.
-                    "inbox"(pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => hold(Inbox::new(pins(pinned, geneses, false)?)),
-                    "notices"(inbox: Handle, events: Vec<String>) =>
-                        held::<Inbox>(inbox)?.hear(&reader, &events).await?,
-                    "inbox_committee"(inbox: Handle, name: Name) =>
-                        hold(held::<Inbox>(inbox)?.committees.get(&reader, name).await?),
-
-                    // A watch. `watches.rs` says how to drive it.
-                    "pending"(committee: Option<Name>, key: Option<PublicKey>, shards: u32, partial: bool) => {
-                        let of = Saved::of(committee, key, self.roster.learned().trust.network);
-                        watches::pending(reader.service, of, shards, partial).await?
-                    },
-                    "watch"(position: Saved) =>
-                        hold(Watching::new(position, self.roster.learned().trust.network)?),
-                    "follow"(watch: Handle) => held::<Watching>(watch)?.follow(reader.service).map(|()| true).await,
-                    "next_event"(watch: Handle, now_ms: Millis) => held::<Watching>(watch)?.next(now_ms)?,
-                    "position"(watch: Handle) => held::<Watching>(watch)?.position(),
-                    "restarts"(watch: Handle) => held::<Watching>(watch)?.restarts(),
-
-                    // A feed. `feeds.rs` says how to drive it.
-                    "feed"(options: FeedArguments, pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => {
-                        let feed = Feed::new(options, pins(pinned, geneses, true)?.into())?;
-                        json!({"shards": feed.shards(), "unmarked": feed.unmarked(), "feed": hold(feed)})
-                    },
-                    "fetch_page"(feed: Handle, shard: ShardId) =>
-                        held::<Feed>(feed)?.fetch(&reader, shard).await?,
-                    "next_page"(feed: Handle, now_ms: Millis, take: Option<ShardId>) =>
-                        held::<Feed>(feed)?.next(&reader, now_ms, take).await?,
+            // The methods of `Reader`.
+            "committee"(name: Name, genesis: Option<Hash>, trusted: Option<Arc<Epoch>>) =>
+                hold(reader.committee(name, genesis, trusted).await?),
+            "live"(committee: Handle) => reader.live(&pin(committee)?).await?,
+            "epoch"(committee: Handle, number: EpochNumber) =>
+                reader.epoch(&pin(committee)?, number).await?,
+            "check_activated"(committee: Handle, number: EpochNumber, hash: Hash) =>
+                reader.check_activated(&pin(committee)?, number, hash).await.map(|()| true)?,
+            "chain"(committee: Handle, times: bool) => {
+                let chain = reader.chain(&pin(committee)?, times).await?;
+                // Each page may have come from another node.
+                let mut roster = reader.history_for(&chain.receipt).await?;
+                for page in &chain.time_receipts {
+                    roster = reader.history_for(&page.receipt).await?.or(roster);
                 }
+                json!({"proof": chain, "roster": roster})
+            },
+            // With `portable`, it adds the roster's history if an offline verifier would need that.
+            "certificate"(committee: Handle, id: Id, portable: bool) => {
+                let of = pin(committee)?;
+                let proof = reader.certificate(&of, id).await?;
+                let roster = if portable { reader.history_for(&proof.receipt).await? } else { None };
+                if proof.clearance(&of.head()).is_some() {
+                    reader.live(&of).await?;
+                }
+                // Only a hold that lasts for ever is marked.
+                let clearance = of.clearance(&proof, false);
+                json!({"proof": proof.marked(clearance), "roster": roster})
+            },
+            "verify"(committee: Handle, certificate: Certificate) =>
+                reader.verify(vec![(pin(committee)?, certificate)]).await?[0].outcome,
+            "check_next"(committee: Handle, next: Epoch) =>
+                reader.check_next(&pin(committee)?, &next).await.map(|()| true)?,
+            "check_added_keys"(committee: Handle, next: Epoch) =>
+                reader.check_added_keys(&pin(committee)?, &next).await.map(|()| true)?,
+            "check_proposal"(committee: Handle, proposal: Signed<Proposal>) =>
+                reader.check_proposal(&pin(committee)?, &proposal).await.map(|()| true)?,
+
+            // Decisions and proposals, as `items.rs` gives them.
+            "terms"(committee: Handle, timing: Timing) =>
+                timing.terms(&reader, &pin(committee)?).await?,
+            "opened"(committee: Handle, open: Open, reply: Opened) =>
+                reader.opened(&pin(committee)?, open, reply).await?,
+            "decision"(committee: Handle, id: Id) => reader.decision(&pin(committee)?, id).await?,
+            "find"(committee: Handle, reference: Reference) =>
+                reader.find(&pin(committee)?, reference).await?,
+            "rotation"(committee: Handle, item: Sought) =>
+                Item::Proposal { seen: reader.rotation(&pin(committee)?, item).await? },
+            "status"(committee: Handle, subject: Subject, item: Sought) =>
+                reader.status(&pin(committee)?, subject, item).await?,
+            "reports"(committee: Handle) => reader.standing_reports(&pin(committee)?).await?,
+            // It gives null if the decision is still open after the wait.
+            "ending"(committee: Handle, item: Sought) =>
+                reader.ending(&pin(committee)?, item).await?,
+            "review"(committee: Handle, subject: Subject, item: Sought, voter: PublicKey) =>
+                reader.review(&pin(committee)?, subject, item, &voter).await?,
+            // At most one batch. `writes.rs` says how to answer its asks.
+            "submit"(writes: Vec<Outgoing>) => writes::submit(&reader, writes).await?,
+
+            // A page of a list, as `pages.rs` gives it. The query is that of the HTTP API.
+            "committees"(query: Value) =>
+                reader.service.page::<reply::Committees>("/committees", query).await?,
+            "proposals"(query: Value) => reader.service.page::<Proposals>("/proposals", query).await?,
+            "history"(name: Name, query: Option<Value>) => reader.service.history(name, query).await?,
+
+            // The host follows `/inbox`, and passes on the data of its events.
+            "inbox"(pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => hold(Inbox::new(pins(pinned, geneses, false)?)),
+            "notices"(inbox: Handle, events: Vec<String>) =>
+                held::<Inbox>(inbox)?.hear(&reader, &events).await?,
+            "inbox_committee"(inbox: Handle, name: Name) =>
+                hold(held::<Inbox>(inbox)?.committees.get(&reader, name).await?),
+
+            // A watch. `watches.rs` says how to drive it.
+            "pending"(committee: Option<Name>, key: Option<PublicKey>, shards: u32, partial: bool) => {
+                let of = Saved::of(committee, key, self.roster.learned().trust.network);
+                watches::pending(reader.service, of, shards, partial).await?
+            },
+            "watch"(position: Saved) =>
+                hold(Watching::new(position, self.roster.learned().trust.network)?),
+            "follow"(watch: Handle) => held::<Watching>(watch)?.follow(reader.service).map(|()| true).await,
+            "next_event"(watch: Handle, now_ms: Millis) => held::<Watching>(watch)?.next(now_ms)?,
+            "position"(watch: Handle) => held::<Watching>(watch)?.position(),
+            "restarts"(watch: Handle) => held::<Watching>(watch)?.restarts(),
+
+            // A feed. `feeds.rs` says how to drive it.
+            "feed"(options: FeedArguments, pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => {
+                let feed = Feed::new(options, pins(pinned, geneses, true)?.into())?;
+                json!({"shards": feed.shards(), "unmarked": feed.unmarked(), "feed": hold(feed)})
+            },
+            "fetch_page"(feed: Handle, shard: ShardId) =>
+                held::<Feed>(feed)?.fetch(&reader, shard).await?,
+            "next_page"(feed: Handle, now_ms: Millis, take: Option<ShardId>) =>
+                held::<Feed>(feed)?.next(&reader, now_ms, take).await?,
+        }
     }
 }
 

@@ -4,19 +4,42 @@ use super::check_giver;
 use crate::Error;
 use crate::error::require;
 use quorate_crypto::{BulkVerifier, Hash};
-use quorate_protocol::Epoch;
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
+use quorate_protocol::{Clearance, Epoch};
 use serde::Serialize;
 use std::ops::Deref;
 
 /// A certificate whose epoch is in a verified chain, and whose signatures support its outcome.
 ///
 /// That outcome need not be an approval, and an approval need not be [clear](Certificate::clearance).
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-#[serde(transparent)]
-pub struct VerifiedCertificate(Certificate);
+/// The JSON of one that was known to be revoked says so, for a verifier that has an older chain.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct VerifiedCertificate {
+    certificate: Certificate,
+    is_revoked: bool,
+}
+
+impl Serialize for VerifiedCertificate {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Marked<'a> {
+            #[serde(flatten)]
+            certificate: &'a Certificate,
+            clearance: Clearance,
+        }
+        match self.is_revoked && to.is_human_readable() {
+            true => Marked { certificate: self, clearance: Clearance::Revoked }.serialize(to),
+            false => self.certificate.serialize(to),
+        }
+    }
+}
 
 impl VerifiedCertificate {
+    /// A freeze leaves no mark, since the file must verify as approved after the thaw.
+    pub(crate) fn marked(self, clearance: Option<Clearance>) -> Self {
+        Self { is_revoked: clearance == Some(Clearance::Revoked), ..self }
+    }
+
     /// Each comes with the hash that a verified chain has at the number of its epoch, if it has any.
     pub(crate) fn check_all(
         all: Vec<(Certificate, Option<Hash>)>,
@@ -50,18 +73,23 @@ impl VerifiedCertificate {
     ) -> Vec<Result<Self, ProofError>> {
         let claims = Vec::from_iter(all.iter().map(|(it, trust, epoch)| (it, *trust, *epoch)));
         let verdicts = Certificate::verify_all(&claims, verifier);
-        all.into_iter().zip(verdicts).map(|((it, ..), verdict)| verdict.map(|_| Self(it))).collect()
+        all.into_iter()
+            .zip(verdicts)
+            .map(|((certificate, ..), verdict)| {
+                verdict.map(|_| Self { certificate, is_revoked: false })
+            })
+            .collect()
     }
 
     /// The certificate, to keep or to hand on.
     pub fn into_inner(self) -> Certificate {
-        self.0
+        self.certificate
     }
 }
 
 impl Deref for VerifiedCertificate {
     type Target = Certificate;
     fn deref(&self) -> &Certificate {
-        &self.0
+        &self.certificate
     }
 }

@@ -4,7 +4,7 @@ use crate::error::require;
 use crate::leavers::Leavers;
 use crate::{Error, Reader, Service, VerifiedCertificate, lock};
 use quorate_crypto::Hash;
-use quorate_protocol::{Clearance, Epoch, EpochNumber, Name};
+use quorate_protocol::{Clearance, Epoch, EpochNumber, Failure, Name, Refusal};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
@@ -159,6 +159,22 @@ impl Committees {
 
     pub(crate) fn covers_none(&self) -> bool {
         self.is_closed && self.geneses.is_empty() && lock(&self.known).is_empty()
+    }
+
+    /// The text of a failed check of one committee, if the others can go on without it. Otherwise the error.
+    pub(crate) fn set_aside(&self, why: Error) -> Result<String, Error> {
+        let has_others = self.is_closed && self.geneses.len().max(lock(&self.known).len()) > 1;
+        match why {
+            // A node refuses so a read past the end of the chain.
+            Error::Failure(Failure::Refused(Refusal::Invalid { .. }))
+            | Error::Invalid(_)
+            | Error::Proof(_)
+                if has_others =>
+            {
+                Ok(why.to_string())
+            }
+            other => Err(other),
+        }
     }
 
     /// As [`Self::get`], but none if a stranger's committee has the name, which must not stop the others.

@@ -179,7 +179,9 @@ impl<S: Service> Reader<S> {
         id: Id,
     ) -> Result<VerifiedCertificate, Error> {
         let certificate = self.service.certificate(committee.name(), id).await?;
-        self.check_certificate(committee, id, certificate).await
+        let verified = self.check_certificate(committee, id, certificate).await?;
+        let clearance = committee.clearance(&verified, false);
+        Ok(verified.marked(clearance))
     }
 
     /// Verifies what a node gave as the certificate of `id`.

@@ -47,6 +47,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
@@ -133,6 +134,8 @@ pub struct Daemon<'a, P> {
     places: RefCell<HashMap<Name, Rc<Places>>>,
     policy: Arc<Timed<P>>,
     last_answer: Cell<Instant>,
+    /// How long it had owed that, and given no other.
+    last_silence: Cell<Duration>,
     epochs: Epochs<'a>,
     fresh: FreshEpochs,
     verifier: Arc<BulkVerifier>,
@@ -156,6 +159,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
             log,
             signer: signer.clone(),
             policy: Timed::new(policy, options.jobs.into()).into(),
+            last_silence: Cell::default(),
             last_answer: Instant::now().into(),
             active: Semaphore::new(IN_FLIGHT.max(options.jobs.into())),
             jobs: Semaphore::new(options.jobs.into()),
@@ -325,14 +329,15 @@ impl<'a, P: Policy> Daemon<'a, P> {
             .invitation
             .take_if(|it| must_wait && it.open.body.payload.0.len() > KEPT_PAYLOAD_BYTES);
         loop {
-            let place = places.take().await;
+            let (place, began) = (places.take().await, Instant::now());
             let verdict = tokio::select! {
                 biased;
                 verdict = self.judge_and_log(&decision) => verdict,
-                never = self.widen_in_silence(&places) => match never {},
+                never = self.widen_in_silence(&places, began) => match never {},
             };
             drop(place);
             if !matches!(verdict, Ok(Verdict::Needless) | Err(_)) {
+                self.last_silence.set(self.silence_since(began));
                 self.last_answer.set(Instant::now());
                 places.earn(self.policy.latency());
             }
@@ -347,10 +352,15 @@ impl<'a, P: Policy> Daemon<'a, P> {
         }
     }
 
-    async fn widen_in_silence(&self, places: &Places) -> Infallible {
+    fn silence_since(&self, began: Instant) -> Duration {
+        self.last_answer.get().max(began).elapsed()
+    }
+
+    async fn widen_in_silence(&self, places: &Places, began: Instant) -> Infallible {
         loop {
             sleep(LATELY / 3).await;
-            if self.last_answer.get().elapsed() >= LATELY && self.policy.has_taken_all() {
+            let is_unusual = self.silence_since(began) >= self.last_silence.get() + LATELY;
+            if is_unusual && self.policy.has_taken_all() {
                 places.earn(self.policy.latency());
             }
         }

@@ -4,7 +4,8 @@
 //! all that it has been given. But one that answers many at once, or in microseconds, needs hundreds
 //! to keep busy. So beyond its first few places, a committee has one for each answer that it has had
 //! lately. A line then waits about that much longer than with no queue, however slow the policy is.
-//! A policy that reads on and answers nothing may be gathering lines, and that earns places too.
+//! A policy that reads on, and is silent for much longer than before its last answer, may be gathering
+//! lines. That earns places too.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;

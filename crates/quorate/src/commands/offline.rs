@@ -8,7 +8,7 @@ use crate::signing::review_by;
 use crate::{results, terminal};
 use anyhow::Result;
 use quorate_protocol::Name;
-use quorate_session::signing::{Batch, Contents, PinWarning, Signable, SigningFile};
+use quorate_session::signing::{Act, Batch, Contents, PinWarning, Signable, SigningFile};
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -52,6 +52,13 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
 
     let known = file.known_epochs().iter().map(Option::as_deref);
     let mut shown = review_by(file.items().iter().zip(known.clone()));
+    let binds_no_epoch =
+        |it: &Act| matches!(it, Act::Report { .. } | Act::Open { rule: Some(_), .. });
+    let mut named = file.items().iter().zip(known.clone()).filter(|(_, known)| known.is_some());
+    if named.any(|(it, _)| binds_no_epoch(&it.act)) {
+        shown += "WARNING: a report or an open signs no epoch, and this machine cannot tell whether these names and \
+                  rules are still the live ones. Compare the key or the rule with `quorate committee show`.\n";
+    }
     for &(committee, warning) in file.warnings() {
         shown += &format!("WARNING: {committee} {}.\n", pin_warning(committee, warning));
     }

@@ -24,6 +24,8 @@ use std::time::Duration;
 
 /// A thief can lengthen the history or slow its reading, and must not keep out his removal by that.
 const TWIN_SEARCH: Duration = Duration::from_secs(10);
+/// Whoever is to be removed chooses how many decisions are open.
+const LINGERING_SEARCH: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -193,8 +195,9 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
     let item =
         item.map_err(|why| if why.is::<Failure>() { why.context(headline(&view)) } else { why })?;
     let next = &view.proposal.body.next;
-    let mut warnings = lingering_votes(session, &parent, next).await?;
+    let mut warnings = String::new();
     if choice == Choice::Approve {
+        warnings += &lingering_votes(session, &parent, next).await?;
         warnings += &thaw_warnings(session, &parent, next).await?;
     }
     print_done(session, session.ask_and_send_one(item, &warnings, &ballot.offline).await?)
@@ -231,7 +234,14 @@ async fn lingering_votes(session: &Session, old: &Arc<Epoch>, new: &Epoch) -> Re
     };
     let leaving: Vec<_> = old.members().iter().filter(loses).collect();
     let keys: Vec<_> = leaving.iter().map(|member| member.key).collect();
-    let lingering = session.lingering(old, &keys).await?;
+    let listing = tokio::time::timeout(LINGERING_SEARCH, session.lingering(old, &keys));
+    let Ok(Ok(lingering)) = listing.await else {
+        return Ok(format!(
+            "WARNING: the keys that leave still count on the decisions that are open now. Those could not be listed \
+             in time; see `quorate decision list {}`.\n",
+            old.committee()
+        ));
+    };
     let warning = |member: &&Member| {
         crate::lingering::warning(&lingering, member.name, &member.key).unwrap_or_else(|| {
             format!("The key that {} holds now counts on no open decision.\n", member.name)

@@ -227,6 +227,26 @@ fn a_restore_takes_an_export_whose_receipt_is_by_a_key_that_is_newer_than_the_ba
 }
 
 #[test]
+fn a_series_of_exports_with_ends_outlasts_the_retention_of_what_they_hold_and_of_no_more() {
+    let desk = treasury(ONE_NODE);
+    desk.id("quorate decision open treasury slow");
+    // Dates are known only to within some seconds.
+    let later = || desk.ok("sleep 10; date -u +%Y-%m-%dT%H:%M:%SZ").trim().to_owned();
+    let before = later();
+    let quick = desk
+        .id("quorate decision open treasury quick --life 20s --approve -k alice.key -k bob.key");
+    for (until, name) in [(before, "short"), (later(), "whole")] {
+        desk.json(&format!("quorate audit export treasury --until {until} --out {name}"));
+    }
+    desk.json("quorate fleet retention 1s -k net/fleet/operator.key");
+    let is_dropped =
+        |_| desk.run(&format!("sleep 0.2; quorate decision show treasury {quick}")).0 == 6;
+    assert!((0..1200).any(is_dropped), "the retention dropped nothing");
+    desk.ok("quorate audit export treasury --after whole --out next");
+    desk.exits(3, "quorate audit export treasury --after short --out other", "past the retention");
+}
+
+#[test]
 fn a_decision_that_is_open_for_longer_than_the_retention_breaks_no_series_of_exports() {
     let desk = treasury(ONE_NODE);
     let slow = desk.id("quorate decision open treasury slow");

@@ -331,3 +331,27 @@ fn a_plan_says_what_took_effect_although_it_cannot_pin_that() {
     assert!(said.contains("executed, but") && !said.contains("FAILED"), "{said}");
     assert_eq!(desk.json("quorate committee show treasury")["epoch"], 2);
 }
+
+#[test]
+fn a_guardian_whose_freeze_waits_is_sent_to_the_members() {
+    let desk = treasury(ONE_NODE);
+    let members = "--approve -k alice.key -k bob.key";
+    desk.json(&format!(
+        "quorate rotation propose treasury --guardian dana.pub {members} -k dana.key"
+    ));
+    let freeze = "quorate rotation propose treasury --freeze";
+    let id = desk.id(&format!("{freeze} --approve -k dana.key"));
+    let agree = format!("quorate rotation approve treasury {id} -k alice.key -k bob.key -y");
+    let said = desk.exits(10, &agree, "NOT YET FROZEN");
+    assert!(said.contains(&format!("have the members run `{freeze}`")), "{said}");
+    assert_eq!(desk.json(&format!("{freeze} {members}"))["outcome"], "executed");
+}
+
+#[test]
+fn a_review_says_that_the_names_of_a_carriers_first_epoch_may_be_old() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate key revoke carol.pub --freeze --out r.json");
+    desk.json("quorate key replace carol.pub dana.pub -k alice.key -k bob.key -k dana.key");
+    let review = desk.exits(0, &at("new", "quorate sign r.json --review"), "REPORT carol's key");
+    assert!(review.contains("WARNING: a report or an open signs no epoch"), "{review}");
+}

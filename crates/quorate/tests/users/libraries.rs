@@ -129,3 +129,27 @@ async fn a_policy_in_rust_votes_but_cannot_finish_what_a_departed_key_began() ->
     assert!(matches!(signer.run_once().await?[..], [Ok(Verdict::HeldBack { .. })]));
     Ok(())
 }
+
+#[cfg(feature = "outside-tools")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_program_whose_clock_is_minutes_behind_the_nodes_gets_terms_that_they_take() -> Result<()>
+{
+    let desk = treasury(ONE_NODE);
+    let library = quorate_bench::LIBFAKETIME;
+    let ahead = format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=+180s");
+    desk.ok(&format!("quorate cluster down --dir net && {ahead} quorate cluster up --dir net"));
+    let key = quorate_keys::read_secret_key(desk.path("alice.key"), || unreachable!())?;
+    let client = session(&desk, &[]).client()?.clone();
+    let view = client.committee(name()).await?;
+    let open = |terms| {
+        let (genesis, opener, payload) =
+            (view.epoch.genesis(), key.public_key(), Payload::default());
+        let (committee, reference, rule) = (name(), None, None);
+        let open =
+            quorate_protocol::Open { committee, genesis, opener, terms, payload, reference, rule };
+        client.open(open.sign(&key))
+    };
+    assert!(open(quorate_client::terms(&view, 600_000)).await.is_err());
+    open(client.terms(&view, 600_000).await?).await?;
+    Ok(())
+}

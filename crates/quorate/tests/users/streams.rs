@@ -181,6 +181,10 @@ fn a_feed_of_events_covers_all_shards_and_resumes_from_an_id_after_a_restart() {
     assert_eq!(ids(&page), [&*first]);
     assert_eq!(page["endings"][0]["proof"]["approvals"].as_array().unwrap().len(), 2);
 
+    let (_, page) =
+        follow(&format!("committee=treasury&proofs=true&times=true&after={start}")).next().unwrap();
+    assert_eq!(page["endings"][0]["proof"]["voted_ms"].as_array().unwrap().len(), 2);
+
     let second = approve(&desk, "second");
     desk.ok(&format!("quorate cluster down --dir net && quorate cluster up --dir net {cluster}"));
     let both = &[&*first, &*second][..];

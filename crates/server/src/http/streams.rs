@@ -56,6 +56,9 @@ pub(super) struct FeedParameters {
     shards: Option<String>,
     #[serde(default)]
     proofs: bool,
+    /// Each proof says when its votes were logged, and its receipt then names the voters.
+    #[serde(default)]
+    times: bool,
     /// It has no effect: a decision that has a reference comes like any other.
     #[serde(default, rename = "references")]
     _references: bool,
@@ -163,12 +166,11 @@ pub(super) async fn feed(
     headers: HeaderMap,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
-    let FeedParameters { committee, prefix, shards, proofs, _references, after, from_now } =
+    let FeedParameters { committee, prefix, shards, proofs, times, _references, after, from_now } =
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
     let bookmarks = resumed_at(&headers, after)?;
     let only = shards.map(|list| parse_list("shards", &list, |shard| Ok(shard.parse()?)));
-    let (intake, selection) =
-        (app.intake.clone(), Selection { committee, prefix, proofs, times: false });
+    let (intake, selection) = (app.intake.clone(), Selection { committee, prefix, proofs, times });
     let Some(evicted) = app.gauges.streams.take_for(&grant.account, 1) else {
         return Ok(turn_away_at(&headers, Some(&id_of(&bookmarks)), Unknown::Busy.into()));
     };

@@ -74,10 +74,16 @@ impl Done {
                 "while this waits, only a fleet and payers that are upgraded to 0.9.0 hold its approvals"
             }
         };
+        let is_recovery =
+            matches!(&self.reply, Reply::Proposal(view) if view.lock.is_some_and(|it| it.recovery));
+        let way_out = match is_recovery {
+            true => "All that a guardian proposes waits, even a freeze: have the members run",
+            false => "A freeze alone never waits: run",
+        };
         (is_open_to_thieves && (new.frozen || new.revoked != old.revoked)).then(|| {
             usage(format!(
-                "{what}, and {meanwhile}. A freeze alone never waits: run \
-                 `quorate rotation propose {} --freeze`, and then propose the rest again",
+                "{what}, and {meanwhile}. {way_out} \
+                 `quorate rotation propose {} --freeze`, and then propose any other changes again",
                 self.item.epoch.committee()
             ))
         })

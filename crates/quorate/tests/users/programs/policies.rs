@@ -105,3 +105,34 @@ fn a_signer_tries_again_what_one_node_has_forbidden_for_a_moment() {
     until("it has voted", || desk.json(&show)["approvals"] == 1);
     assert_eq!(TO_REFUSE.load(SeqCst), 0);
 }
+
+/// `tee` empties the pipe, so between two answers the policy looks like one that gathers lines.
+fn lines_taken_by_a_slow_policy_that_reads_ahead(judged_before: usize) -> usize {
+    let desk = treasury(ONE_NODE);
+    let judge = "sleep 8; wc -l < taken >> counts; echo $id abstain";
+    desk.write("policy", format!("tee taken | while read -r line; do {ID}; {judge}; done"));
+    let signer = "echo $$ > pid; exec quorate signer -p bob --long-lived -- sh policy > /dev/null";
+    let _signer = Running::start(&desk, &format!("sh -c '{signer}'"));
+    open_many(&desk, judged_before);
+    until("it is idle", || {
+        desk.path("taken").exists() && desk.noted("counts").len() == judged_before
+    });
+    desk.ok("sleep 1; kill -STOP $(cat pid)");
+    open_many(&desk, 60);
+    desk.ok("kill -CONT $(cat pid)");
+    until("it has judged another", || desk.noted("counts").len() > judged_before);
+    desk.noted("counts")[judged_before].parse().unwrap()
+}
+
+#[test]
+fn a_slow_policy_that_reads_ahead_is_given_no_more_lines_for_its_usual_silence() {
+    let taken = lines_taken_by_a_slow_policy_that_reads_ahead(1);
+    assert!(taken < 20, "it has {taken} lines");
+}
+
+#[test]
+#[should_panic(expected = "open bug E39: ")]
+fn nor_for_its_first_silence() {
+    let taken = lines_taken_by_a_slow_policy_that_reads_ahead(0);
+    assert!(taken < 20, "open bug E39: it has {taken} lines");
+}

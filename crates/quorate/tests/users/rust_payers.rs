@@ -1,0 +1,98 @@
+//! What Rust's feed of approvals tells its reader, and what that reader can save.
+
+use crate::desk::{Desk, treasury};
+use crate::holds::chosen;
+use quorate_client::{Approvals, Client, ClusterFile, Committee, Owing, Turn};
+use quorate_protocol::Clearance;
+use quorate_protocol::reply::GapCause;
+use std::time::Duration;
+
+const ONE_SHARD: &str = "--nodes 1 --shards 1";
+const HONEST: &str = "--approve -k alice.key -k bob.key";
+
+fn connect(desk: &Desk) -> Client {
+    let file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    Client::new(&file, Default::default()).unwrap()
+}
+
+async fn follow(desk: &Desk, pinned: &[Committee], from: Owing) -> Approvals {
+    connect(desk).approvals_of(pinned.to_vec(), Default::default(), from).await.unwrap()
+}
+
+async fn next(approvals: &mut Approvals) -> Turn {
+    let turn = tokio::time::timeout(Duration::from_secs(60), approvals.next()).await;
+    turn.expect("another turn comes").unwrap()
+}
+
+fn is_act_on(turn: Turn, payload: &str) -> bool {
+    matches!(turn, Turn::Act(it) if it.open.body.payload.0 == payload)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_freeze_is_told_for_an_approval_that_shares_its_page_with_a_gap() {
+    let desk = treasury(ONE_SHARD);
+    desk.id(&format!("quorate decision open treasury rent {HONEST}"));
+    let pinned = [chosen(&desk, "treasury")];
+    let mut before = follow(&desk, &pinned, Owing::default()).await;
+    assert!(is_act_on(next(&mut before).await, "rent"));
+    desk.id(&format!("quorate decision open treasury wages {HONEST}"));
+    desk.json(&format!("quorate rotation propose treasury --freeze {HONEST}"));
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    let mut after = follow(&desk, &pinned, before.position().clone()).await;
+    assert_eq!(next(&mut after).await, Turn::Gap(GapCause::Restart));
+    assert!(matches!(next(&mut after).await, Turn::Held(_, Clearance::Frozen)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_saved_certificate_stays_revoked_beside_an_older_chain() {
+    let desk = treasury(ONE_SHARD);
+    let id = desk.id("quorate decision open treasury loot --approve -k carol.key -k bob.key");
+    desk.json("quorate committee history treasury --out chain.json");
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    let pinned = [chosen(&desk, "treasury")];
+    let Turn::Held(held, _) = next(&mut follow(&desk, &pinned, Owing::default()).await).await
+    else {
+        panic!("it is not held")
+    };
+    let fetched = connect(&desk).reader().certificate(&pinned[0], id.parse().unwrap()).await;
+    for certificate in [*held, fetched.unwrap()] {
+        desk.write("loot.json", serde_json::to_string(&certificate).unwrap());
+        let verify = "quorate verify --approved chain.json loot.json -c net/cluster.toml";
+        let genesis = certificate.epoch.genesis();
+        desk.exits(11, &format!("QUORATE_HOME=other {verify} --genesis {genesis}"), "HELD");
+    }
+}
+
+/// The fleet is put back to before a rotation that the reader has verified.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_committee_that_contradicts_its_pin_keeps_no_other_waiting_and_loses_no_approval() {
+    for has_forked in [false, true] {
+        let desk = treasury(ONE_SHARD);
+        desk.json("quorate committee found vault alice.pub --threshold 1");
+        let restart = |meanwhile| {
+            desk.ok(&format!(
+                "quorate cluster down --dir net && {meanwhile} && quorate cluster up --dir net"
+            ))
+        };
+        restart("cp -a net old");
+        let first = chosen(&desk, "treasury");
+        desk.json(&format!("quorate rotation propose treasury --remove carol {HONEST}"));
+        let pinned = ["treasury", "vault"].map(|it| chosen(&desk, it));
+        restart("rm -r net home/pins && mv old net");
+        if has_forked {
+            desk.json(&format!("quorate rotation propose treasury --drill {HONEST}"));
+        }
+        desk.id(&format!("quorate decision open treasury doubted {HONEST}"));
+        desk.id("quorate decision open vault rent --approve");
+
+        let mut approvals = follow(&desk, &pinned, Owing::default()).await;
+        assert_eq!(next(&mut approvals).await, Turn::Gap(GapCause::Restart));
+        let why = approvals.next().await.unwrap_err();
+        assert!(is_act_on(next(&mut approvals).await, "rent"));
+        assert!(why.to_string().contains("treasury"), "{why}");
+        let mut again = follow(&desk, &pinned, approvals.position().clone()).await;
+        assert!(again.next().await.is_err(), "a later run is not told");
+        let mut repinned = follow(&desk, &[first], again.position().clone()).await;
+        assert!(is_act_on(next(&mut repinned).await, "doubted"));
+    }
+}

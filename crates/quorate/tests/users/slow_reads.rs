@@ -1,0 +1,48 @@
+//! Reads that never end, or that end too soon.
+
+use crate::desk::{ONE_NODE, Running, treasury};
+use crate::executor::until;
+use crate::new_values::serve_relay;
+use quorate_api::pb::{self, reply::Kind, response::Answer};
+use quorate_protocol::Request;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+/// A list that is never answered stands for one that a flood has made long.
+#[test]
+fn no_step_of_a_removal_waits_for_the_list_of_open_decisions() {
+    let desk = treasury(ONE_NODE);
+    let both = "-k alice.key -k bob.key";
+    desk.json(&format!("quorate rotation propose treasury --rotation-delay 2d --approve {both}"));
+    let passes = |it: &Request| !matches!(it, Request::Pending { .. });
+    let _relay = serve_relay(&desk, "relay.toml", passes, |_| ());
+    let propose = "quorate rotation propose treasury --remove carol -c relay.toml";
+    desk.exits(0, &format!("{propose} -y"), "could not be listed");
+    let id = desk.id(propose);
+    for (verb, outcome) in [("approve", "open"), ("veto", "vetoed")] {
+        let voted =
+            desk.json(&format!("quorate rotation {verb} treasury {id} {both} -c relay.toml"));
+        assert_eq!(voted["outcome"], outcome);
+    }
+}
+
+/// The decision has ended, so the node answers at once, as one does that has too many waiters.
+#[test]
+fn a_poll_that_is_answered_at_once_with_no_news_is_not_repeated_in_a_busy_loop() {
+    static POLLS: AtomicU32 = AtomicU32::new(0);
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury rent");
+    desk.json(&format!("quorate decision withdraw treasury {id}"));
+    let reopen = |it: &mut pb::Response| {
+        if let Some(Answer::Reply(pb::Reply { kind: Some(Kind::Decision(view)) })) = &mut it.answer
+        {
+            view.tally.as_mut().unwrap().outcome = pb::Outcome::Open as i32;
+            POLLS.fetch_add(1, SeqCst);
+        }
+    };
+    let (_relay, began) = (serve_relay(&desk, "relay.toml", |_| true, reopen), Instant::now());
+    let _wait =
+        Running::start(&desk, &format!("quorate decision wait treasury {id} -c relay.toml"));
+    until("it has asked eight times", || POLLS.load(SeqCst) >= 8);
+    assert!(began.elapsed() > Duration::from_secs(3), "{} polls", POLLS.load(SeqCst));
+}
