@@ -17,6 +17,7 @@
 
 **A wrong first design.** Only answers earned places. An older test, whose policy gathers 200 lines before it answers any, then hung. So places also grow while the policy has emptied its pipe and been silent for three seconds.
 
-**What it does not do.** A policy that reads ahead without bound, answers in turn, and takes over three seconds for each line looks like one that gathers. It can still get 256 lines of one committee.
+**What it does not do.** A policy that reads ahead without bound, answers in turn, and takes over three seconds for each line looked like one that gathers. A silence now counts only from when a line was given, and only once it is three seconds longer than the one before the last answer. In a test, such a policy had been given all 60 lines, and now has under 20.
+Before its first answer, the two policies have done exactly the same. So it can then still get 256 lines of one committee, and `nor_for_its_first_silence` is expected to fail.
 
 **Tests.** The first two of [`policies.rs`](../../../crates/quorate/tests/users/programs/policies.rs), and `no_payload_puts_a_character_in_a_programs_line_at_which_some_readers_end_it` in [`programs.rs`](../../../crates/quorate/tests/users/programs.rs).

@@ -16,6 +16,6 @@ The verdict is not remembered, since after a restore the name may be the firm's 
 A committee that is pinned by genesis costs one more read of its first epoch, and a stranger's costs one for each page that it is on.
 A feed with a mistyped pin among several now goes past that committee's approvals, where it stopped.
 
-**Left.** By reading, a committee whose chain contradicts its pin after a restore still stops a library's feed for the others.
+**Since then.** A committee whose chain contradicts its pin [no longer stops the others](m81-what-reading-had-found-in-the-clients.md) either.
 
 **Tests.** The balancer is in [the table of faults](../../../clients/tables/README.md). The watch is in [in-browser.test.js](../../../clients/typescript/test/in-browser.test.js), and the stranger in [client.test.js](../../../clients/typescript/test/client.test.js) and [page-faults.test.js](../../../clients/typescript/test/page-faults.test.js). Those three failed without the fixes. The three first cases pass.

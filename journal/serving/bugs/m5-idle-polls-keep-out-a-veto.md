@@ -22,6 +22,6 @@ Over HTTP, such an answer is now kept back for half a second, during which it ho
 Those polls also count as prompt requests, so a leader that stalls for 200 ms ends their streams with `no_leader`, and the readers must resume. That is our reading of why 299 of the 340 ended in one of those runs, at a load of 110 on 32 cores. None ended in the other.
 
 **What it does not do.** About 64 streams that send pages as fast as they are answered can still keep the last quarter full. That is a flood, which the credential's other users share.
-A poll over gRPC is still answered at once, so its client asks again as fast as it likes.
+A poll over gRPC is still answered at once, so its client asks again as fast as it likes. [Ours rests](../../clients/bugs/m81-what-reading-had-found-in-the-clients.md).
 
 **Test.** `idle_polls_keep_out_no_page_and_no_other_poll` and `a_poll_that_may_not_wait_cannot_be_repeated_in_a_busy_loop`, in [`overload.rs`](../../../crates/server/tests/front/overload.rs). The tester's script now vetoes the takeover, and revokes the key.

@@ -13,4 +13,7 @@ It then states no gap, and claims to be complete only from where the retention e
 
 **Test.** `audits::a_decision_that_is_open_for_longer_than_the_retention_breaks_no_series_of_exports` was expected to fail. It now goes on to drop an outcome that no export holds, and demands the refusal.
 
-**Cost.** A few more reads, only in this case. After an export with `--until`, the next one still fails, since that file lacks what opened later.
+**Cost.** A few more reads, only in this case.
+
+**With `--until`.** That file lacks what opened later, so at first the next export always failed. It now goes on if the retention's gap ends before that time. The gap is the whole shard's, and ends with the last time to submit by of what was dropped. So past that it cannot know, and fails.
+`a_series_of_exports_with_ends_outlasts_the_retention_of_what_they_hold_and_of_no_more` has both sides.

@@ -115,12 +115,17 @@ impl CheckedPage {
                 }
             }
         }
-        let mut verified = reader.verify(certificates).await?.into_iter();
-        let entry = |(id, bookmark, committee, is_approval, found): (_, _, _, _, Result<_, _>)| {
-            let certificate = found.map(|()| verified.next().expect("each has been verified"));
-            Entry { id, bookmark, committee, is_approval, certificate }
-        };
-        let left = places.into_iter().map(entry).collect();
+        let mut verdicts = reader.verify_apart(certificates).await?.into_iter();
+        let mut left = VecDeque::new();
+        for (id, bookmark, committee, is_approval, found) in places {
+            let certificate = match found.map(|()| verdicts.next().expect("each has one")) {
+                Ok(Ok(verified)) => Ok(verified),
+                // Its votes may be for a rival of the pinned epoch.
+                Ok(Err(why)) => Err(committees.set_aside(why)?),
+                Err(why) => Err(why),
+            };
+            left.push_back(Entry { id, bookmark, committee, is_approval, certificate });
+        }
         Ok(Self { shard, bookmark, is_caught_up, notes, left })
     }
 }

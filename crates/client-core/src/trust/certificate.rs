@@ -46,6 +46,15 @@ impl VerifiedCertificate {
         trust: &Trust,
         verifier: &BulkVerifier,
     ) -> Result<Vec<Self>, Error> {
+        Self::check_apart(all, trust, verifier)?.into_iter().collect()
+    }
+
+    /// The same, but one whose signatures fail does not fail the others.
+    pub(crate) fn check_apart(
+        all: Vec<(Certificate, Option<Hash>)>,
+        trust: &Trust,
+        verifier: &BulkVerifier,
+    ) -> Result<Vec<Result<Self, Error>>, Error> {
         for (it, activated) in &all {
             require!(*activated == Some(it.epoch.hash()), "the captured epoch is not in the chain");
         }
@@ -58,11 +67,8 @@ impl VerifiedCertificate {
             let forged = ProofError::BadSignature(receipt.key);
             Ok(verdict.map_err(|why| if why == ProofError::Receipt { forged } else { why })?)
         };
-        Self::check_each(claims.collect(), verifier)
-            .into_iter()
-            .zip(receipts)
-            .map(explain)
-            .collect()
+        let verdicts = Self::check_each(claims.collect(), verifier);
+        Ok(verdicts.into_iter().zip(receipts).map(explain).collect())
     }
 
     /// Judges each by itself, with no reads, for a caller that keeps its own verified chains.

@@ -200,13 +200,20 @@ impl<S: Service> Reader<S> {
         &self,
         all: Vec<(Committee, Certificate)>,
     ) -> Result<Vec<VerifiedCertificate>, Error> {
+        self.verify_apart(all).await?.into_iter().collect()
+    }
+
+    pub(crate) async fn verify_apart(
+        &self,
+        all: Vec<(Committee, Certificate)>,
+    ) -> Result<Vec<Result<VerifiedCertificate, Error>>, Error> {
         let mut placed = Vec::with_capacity(all.len());
         for (committee, certificate) in all {
             self.trust_for(&certificate.receipt).await?;
             let activated = self.hash_at(&committee, certificate.epoch.number()).await?;
             placed.push((certificate, activated));
         }
-        VerifiedCertificate::check_all(placed, &self.roster.learned().trust, &self.verifier)
+        VerifiedCertificate::check_apart(placed, &self.roster.learned().trust, &self.verifier)
     }
 
     /// Fails unless `next` would follow an epoch of the verified chain, and seats only sound keys.

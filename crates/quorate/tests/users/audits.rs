@@ -235,6 +235,8 @@ fn a_series_of_exports_with_ends_outlasts_the_retention_of_what_they_hold_and_of
     let before = later();
     let quick = desk
         .id("quorate decision open treasury quick --life 20s --approve -k alice.key -k bob.key");
+    // The retention dates a decision by the last moment at which it could have opened.
+    desk.ok("sleep 20");
     for (until, name) in [(before, "short"), (later(), "whole")] {
         desk.json(&format!("quorate audit export treasury --until {until} --out {name}"));
     }

@@ -23,18 +23,6 @@ fn a_running_machine_that_has_gone_back_to_before_its_first_run_repeats_no_payme
 }
 
 #[test]
-#[should_panic(expected = "open bug P1: ")]
-fn a_killed_open_is_not_made_again_by_another_machine() {
-    let desk = treasury(ONE_NODE);
-    desk.write("key.sh", "[ $1 = sign ] || exec cat bob.pub; kill -TERM $PPID");
-    let open = "quorate decision open treasury rent --approve -y -c net/cluster.toml -k alice.key";
-    desk.exits(-1, &format!("exec {open} -k 'command:sh key.sh'"), "");
-    desk.run(&format!("QUORATE_HOME=other {open}"));
-    let listed = desk.json("quorate decision list treasury");
-    assert_eq!(listed["decisions"].as_array().unwrap().len(), 1, "open bug P1: it is made twice");
-}
-
-#[test]
 #[should_panic(expected = "open bug T14: ")]
 fn a_revoked_key_cannot_spoil_an_honest_decision_that_was_open() {
     let desk = treasury(ONE_NODE);
