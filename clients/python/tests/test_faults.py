@@ -85,7 +85,7 @@ def test_a_server_cannot_swap_what_is_voted_on(proxy, proxied, committee, config
 
 def test_a_server_cannot_invent_or_rewind_epochs(proxy, proxied, committee, rotate, alice):
     script(proxy, "/decisions", lambda opened: opened | {"epoch_hash": "1" * 64})
-    with pytest.raises(Invalid, match="verified chain"):
+    with pytest.raises(Unknown, match=r"bad_answer.*verified chain"):
         proxied.open(b"pay", alice)
 
     old = proxy.node.request("GET", f"/v1/committees/{committee.name}").json()

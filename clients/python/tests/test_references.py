@@ -2,7 +2,7 @@
 
 import pytest
 
-from quorate import Invalid, NotFound, ReferenceTaken
+from quorate import NotFound, ReferenceTaken, Unknown
 
 
 @pytest.mark.parametrize("reference", ["w-17", "Zoë's rent / 2027?#%41", ".."])
@@ -43,7 +43,7 @@ def test_a_server_cannot_pass_off_another_decision(proxy, proxied, committee, al
     proxy.alter = lambda path, answer: (
         answer | {"id": other.id} if path.endswith("/decisions") else answer
     )
-    with pytest.raises(Invalid, match="another reference"):
+    with pytest.raises(Unknown, match=r"bad_answer.*another reference"):
         proxied.open(b"pay 400", alice, reference="w-17")
 
 
