@@ -70,7 +70,7 @@ pub fn restore(
 
     let parent = std::path::absolute(out)?.with_file_name("");
     fs::create_dir_all(&parent)?;
-    let draft = tempfile::tempdir_in(&parent)?;
+    let (_draft_lock, draft) = draft_beside(out, &parent)?;
     let homes = write_nodes(&manifest, &roster, &successors, draft.path(), fleet, close_proving)?;
     let data = |id: &NodeId| node_dir(&homes[id], *id).join(NODE_DATA);
 
@@ -156,6 +156,24 @@ pub fn restore(
     fs::rename(draft.path(), out).with_context(|| cannot_replace(out))?;
     File::open(parent)?.sync_all()?;
     Ok(report(&manifest, &later, close_proving))
+}
+
+/// A restore that is killed leaves its draft, with keys and data. So that is in plain sight, and the next one removes it.
+fn draft_beside(out: &Path, parent: &Path) -> Result<(File, tempfile::TempDir)> {
+    let prefix = format!("{}.unfinished-restore-", out.file_name().unwrap_or_default().display());
+    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(&prefix)
+            && entry.file_type()?.is_dir()
+            && File::open(entry.path()).is_ok_and(|it| it.try_lock().is_ok())
+        {
+            fs::remove_dir_all(entry.path())?;
+        }
+    }
+    let draft = tempfile::Builder::new().prefix(&prefix).tempdir_in(parent)?;
+    let lock = File::open(draft.path())?;
+    // Where a directory cannot be locked, no draft is removed either.
+    _ = lock.try_lock();
+    Ok((lock, draft))
 }
 
 /// It spares the copying where the last rename is sure to fail.

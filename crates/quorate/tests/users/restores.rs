@@ -505,3 +505,15 @@ fn a_restore_says_why_it_cannot_replace_a_directory_and_leaves_no_draft() {
     desk.ok("quorate cluster restore --from backup --dir place/link/fleet");
     desk.ok("mkdir here && cd here && quorate cluster restore --from ../backup --dir ../here");
 }
+
+#[test]
+fn the_draft_of_a_restore_that_was_cut_off_is_in_sight_and_the_next_removes_it() {
+    let desk = treasury(ONE_NODE);
+    desk.json(BACK_UP);
+    let restore = "quorate cluster restore --from backup --dir place/fleet";
+    // Its first write is fatal.
+    desk.ok(&format!("! (ulimit -c 0 && ulimit -f 0 && {restore})"));
+    assert!(desk.ok("ls place").starts_with("fleet.unfinished-restore-"));
+    desk.ok(restore);
+    assert_eq!(desk.ok("ls -A place"), "fleet\n");
+}
