@@ -12,7 +12,7 @@
 //! - **The poll is judged, and not its winner.** The poll fixes the electors' starts, so none has another disk
 //!   by the time it votes. And a vote for an empty log would clear the marks of loss.
 //! - **A blank replica backs no poller of release 0.8.0,** which would not wait. And a voter of that release
-//!   counts as blank if its vote claims nothing.
+//!   counts as blank if its vote claims nothing, unless the host knows it to be a newcomer.
 //!
 //! All this travels in the top bits of the poll's number, which that release only echoes. So it holds
 //! throughout an upgrade.
@@ -20,12 +20,14 @@
 use std::collections::BTreeSet;
 
 use crate::local::Local;
-use crate::raft::Raft;
+use crate::raft::{Raft, State};
 use crate::{Membership, NodeId};
 
+/// Set by a poller whose log is [abandoned](crate::lives).
+pub(crate) const IS_ABANDONED: u64 = 1 << 60;
 /// Set by a poller that heeds the answers' disks.
 const ASKS: u64 = 1 << 61;
-/// The two bits above it are the answer.
+/// The two bits above that are the answer.
 const ANSWER_SHIFT: u32 = 62;
 
 /// Whether a replica has all that it has acknowledged, as far as it knows.
@@ -58,7 +60,7 @@ impl Disk {
     /// The poll's number, and the disk of the replica that answered.
     pub fn read(carried: u64) -> (u64, Self) {
         let all = [Self::Untold, Self::Kept, Self::Lost, Self::Blank];
-        (carried % ASKS, all[(carried >> ANSWER_SHIFT) as usize])
+        (carried % IS_ABANDONED, all[(carried >> ANSWER_SHIFT) as usize])
     }
 }
 
@@ -87,6 +89,20 @@ impl Local {
 }
 
 impl Raft {
+    /// Names the voters that have no disk to wait for, since the group has never served with them. Call it
+    /// again before [`confirm`](Self::confirm), by the record outside the group. If one was none, the winner steps down.
+    pub fn set_newcomers(&mut self, nodes: BTreeSet<NodeId>) {
+        let was_wrong = !nodes.is_superset(&self.local.newcomers);
+        self.local.newcomers = nodes;
+        let rests_on_them = match &self.state {
+            State::Leader(leader) => leader.is_provisional(&self.local),
+            state => matches!(state, State::Campaigning(_)),
+        };
+        if was_wrong && rests_on_them {
+            self.step_down();
+        }
+    }
+
     /// The blank replicas for which the group waits, by what this one last heard. Each must get its disk
     /// back, or start again as one that has lost it.
     pub fn awaited_disks(&self) -> BTreeSet<NodeId> {

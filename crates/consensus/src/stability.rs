@@ -55,12 +55,14 @@ pub struct Claims {
     /// Past that, the last entry of each term that it took from that term's leader while sure.
     accepted: SmallVec<[Position; 1]>,
     /// The log was written without claims up to here, so any of that may have been applied.
-    /// Or it is [`LOST`].
+    /// Or it is [`LOST`] or [`ABANDONED`].
     unclaimed: Option<Position>,
 }
 
 /// No entry is there, so an election keeps nothing for it, even under a release that gives it no meaning.
 const LOST: Position = Position { term: 0, index: 0 };
+/// Nor is one here.
+const ABANDONED: Position = Position { term: 0, index: 1 };
 
 impl Claims {
     /// For a log that was written without claims. A unanimous election drops none of it.
@@ -80,7 +82,17 @@ impl Claims {
 
     /// Whether it has [said so](Self::lose), and the replica has not caught up since.
     pub(crate) fn are_lost(&self) -> bool {
-        self.unclaimed == Some(LOST)
+        self.unclaimed == Some(LOST) || self.are_abandoned()
+    }
+
+    /// Notes that an operator has given up the log's timeline. That is a loss, and the log is now a last resort.
+    pub fn abandon(&mut self) {
+        self.unclaimed = Some(ABANDONED);
+    }
+
+    /// Whether that is so, and the group has not gone on from that log since.
+    pub fn are_abandoned(&self) -> bool {
+        self.unclaimed == Some(ABANDONED)
     }
 
     /// The last entry that it knows to be committed.
@@ -119,7 +131,7 @@ pub(crate) fn proven(log: &Log, votes: &BTreeMap<NodeId, Claims>) -> Index {
 
 /// How much of `log` may be on an elector's disk from before there were claims.
 pub(crate) fn unclaimed(log: &Log, votes: &BTreeMap<NodeId, Claims>) -> Index {
-    let ends = votes.values().filter_map(|claims| claims.unclaimed);
+    let ends = votes.values().filter(|it| !it.are_lost()).filter_map(|claims| claims.unclaimed);
     ends.map(|end| log.last_possible_match(end).index).max().unwrap_or(0)
 }
 
@@ -172,6 +184,10 @@ impl Claimant {
     /// Notes that this replica no longer lacks anything that the group knows of. The next write records that.
     pub fn end_loss(&mut self) {
         self.has_unwritten_news |= self.claims.unclaimed.take_if(|it| *it == LOST).is_some();
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.claims.are_abandoned()
     }
 
     pub fn has_lost_claims(&self) -> bool {

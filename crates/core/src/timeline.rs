@@ -1,11 +1,10 @@
 //! The operator's part where disks from two timelines have met: seeing both, and giving one up.
 
 use crate::host::Host;
-use crate::shard::{Group, beginning_on_disk, format_on_disk, head_of};
+use crate::shard::{Group, abandon, beginning_on_disk, head_of, is_abandoned};
 use crate::stop::unless_damaged;
 use crate::{LOG_DIR, Stop};
 use quorate_protocol::ShardId;
-use quorate_protocol::fleet::LEVEL;
 use quorate_protocol::reply::{Branch, BranchEpoch};
 use quorate_store::{Disk, Options, Store};
 use quorate_witness::{Error, Fork, SEGMENT_BYTES, files};
@@ -37,37 +36,45 @@ pub(crate) fn branches(host: &Host) -> Vec<Branch> {
     shards.filter_map(|it| describe(it, host.witness.fork(it)?).ok()).take(MOST_BRANCHES).collect()
 }
 
-/// Sets aside what a stopped node holds of `shards`, out of the network's `count`: their ledgers, the logs
-/// that began in those, and every detached order. The disk counts as lost until the node is ready.
+/// Sets aside the ledgers that a stopped node holds of `shards`, out of the network's `count`, and every
+/// detached order. The disk counts as lost until the node is ready.
 ///
-/// Any other log stays. A witness can have copied the abandoned ledger while its node holds a live log.
+/// The logs that began in those ledgers become a last resort, since the other timeline may have no replica.
+/// Their salvage then hides what came after the fork, which takes level 7.
+///
+/// Any other log stays as it is. A witness can have copied the abandoned ledger while its node holds a live log.
 pub fn give_up(disk: Arc<dyn Disk>, shards: &[ShardId], count: u32) -> Result<(), Stop> {
-    give_up_but_keep(disk, shards, &[], count)
+    set_aside(disk, shards, count, false)
 }
 
-/// The same, but it keeps the logs of the shards `kept`, of which the other timeline has no replica. Their
-/// salvage hides what came after the fork. A log below level 7 cannot do that, so it goes all the same.
-///
-/// It is not for other shards: machines that resumed with their memory may have used one term in both timelines.
-pub fn give_up_but_keep(
+/// The same, but it sets those logs aside too, as it must below level 7.
+pub fn give_up_with_logs(disk: Arc<dyn Disk>, shards: &[ShardId], count: u32) -> Result<(), Stop> {
+    set_aside(disk, shards, count, true)
+}
+
+fn set_aside(
     disk: Arc<dyn Disk>,
     shards: &[ShardId],
-    kept: &[ShardId],
     count: u32,
+    drops_logs: bool,
 ) -> Result<(), Stop> {
     let mut ledgers = files::open(disk.clone(), SEGMENT_BYTES)?;
     let (mut logs, recovered) = Store::open(disk, LOG_DIR, Options::default())?;
     let groups = logs.groups().map(Group::from_id).filter(|group| shards.contains(&group.shard));
     for group in Vec::from_iter(groups) {
-        let format = || format_on_disk(&logs, group, recovered.groups.get(&group.id())?);
-        if kept.contains(&group.shard) && format() >= Some(LEVEL) {
+        let found = recovered.groups.get(&group.id()).map(|it| beginning_on_disk(&logs, group, it));
+        let beginning = unless_damaged(found.transpose())?.flatten();
+        let began_here =
+            files::holds(&ledgers, group.shard, head_of(beginning.unwrap_or_default()))?;
+        if !began_here && !is_abandoned(&logs, group) {
             continue;
         }
-        let found = recovered.groups.get(&group.id()).map(|it| beginning_on_disk(&logs, group, it));
-        let beginning = unless_damaged(found.transpose())?.flatten().unwrap_or_default();
-        if files::holds(&ledgers, group.shard, head_of(beginning))? {
+        // No replica of the other timeline could mend one that does not load.
+        if drops_logs || beginning.is_none() || logs.last_index(group.id()) == 0 {
             logs.set_aside(group.id())?;
             logs.drop_group(group.id());
+        } else {
+            abandon(&mut logs, group)?;
         }
     }
     [&ledgers, &logs].into_iter().try_for_each(crate::give_up::check_reads)?;

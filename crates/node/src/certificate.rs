@@ -2,8 +2,12 @@
 
 use anyhow::{Result, ensure};
 use quorate_server::Security;
-use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::RootCertStore;
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::pki_types::{CertificateDer, UnixTime, pem::PemObject};
+use rustls::server::ParsedCertificate;
 use std::net::IpAddr;
+use std::path::Path;
 use std::time::SystemTime;
 use x509_parser::extensions::GeneralName;
 
@@ -38,13 +42,18 @@ impl Validity {
     }
 }
 
+/// Empty with no TLS.
+pub fn pem_of(security: &Security) -> String {
+    security.tls.as_ref().map(|it| it.certificate_pem.clone()).unwrap_or_default()
+}
+
 /// The hosts that the node's own certificate is for, in lower case. Clients ignore its subject.
 #[derive(Default)]
 pub struct Hosts(Vec<String>);
 
 impl Hosts {
-    pub fn of(security: &Security) -> Self {
-        security.tls.as_ref().and_then(|it| Self::read(&it.certificate_pem)).unwrap_or_default()
+    pub fn of(pem: &str) -> Self {
+        Self::read(pem).unwrap_or_default()
     }
 
     fn read(pem: &str) -> Option<Self> {
@@ -83,6 +92,35 @@ impl Hosts {
         );
         Ok(())
     }
+}
+
+/// Refuses a successor that the authorities in `ca.pem` do not vouch for, if they do for the running one.
+/// That file lies beside the certificate, and is the machine's copy of what its clients trust.
+pub fn check_authority(running: &str, new: &str, certificate: &Path) -> Result<()> {
+    let (path, mut roots) = (certificate.with_file_name("ca.pem"), RootCertStore::empty());
+    let listed = CertificateDer::pem_file_iter(&path).into_iter().flatten();
+    roots.add_parsable_certificates(listed.map_while(Result::ok));
+    #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
+    let algorithms = rustls::crypto::ring::default_provider().signature_verification_algorithms;
+    let is_vouched_for = |pem: &str| {
+        let chain =
+            Vec::from_iter(CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok));
+        let Some(Ok(own)) = chain.first().map(ParsedCertificate::try_from) else { return false };
+        verify_server_cert_signed_by_trust_anchor(
+            &own,
+            &roots,
+            &chain[1..],
+            UnixTime::now(),
+            algorithms.all,
+        )
+        .is_ok()
+    };
+    ensure!(
+        !is_vouched_for(running) || is_vouched_for(new),
+        "the TLS certificate is from no authority in {}; add its authority there once the clients trust it",
+        path.display()
+    );
+    Ok(())
 }
 
 #[cfg(test)]

@@ -139,6 +139,9 @@ pub struct KnownPeers {
     /// A caller has proved that it joined by another history of the roster than this node's.
     #[serde(default)]
     pub has_a_rival: bool,
+    /// Its number, which 0.8.0 did not note.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rival: Option<NodeId>,
     /// The fleet committee's newest epoch that its witness has held.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fleet_epoch: Option<FleetEpoch>,
@@ -167,6 +170,7 @@ impl KnownPeers {
             data_format: 0,
             last_start: 0,
             has_a_rival: false,
+            rival: None,
             fleet_epoch: None,
             later: BTreeSet::new(),
         }
@@ -330,6 +334,30 @@ impl KnownPeers {
     pub fn note_loss(&mut self, path: &Path) -> Result<()> {
         self.has_lost_data = true;
         self.save(path).context("this node has lost its data, and must note that first")
+    }
+
+    pub fn note_rival(&mut self, id: NodeId) {
+        (self.has_a_rival, self.rival) = (true, Some(id));
+    }
+
+    /// Founders that began again by mistake look just like a fleet that went back on purpose.
+    pub fn explain_split(&self) -> String {
+        let caller = self.rival.map_or("a node".into(), |id| format!("node {id}"));
+        format!(
+            "{caller} has called, and it joined by another history of the roster than this node's, so the fleet \
+             has split. Nothing was changed, and no node can tell which side is live. Keep the one that your users \
+             saw last. To keep this side, stop the other's nodes for good. Then, on each node that says this, \
+             delete node.peers.json and run `quorate node --trust-disk`. To keep the other side, stop all of this \
+             one, and run `quorate node --give-up-timeline` on each"
+        )
+    }
+
+    /// Forgets its own side's roster after a split. It then waits for the caller, as for any later node.
+    pub fn yield_to_rival(&mut self) {
+        if std::mem::take(&mut self.has_a_rival) {
+            (self.admitted, self.fleet_epoch) = (Admitted::default(), None);
+            self.later = self.rival.take().into_iter().collect();
+        }
     }
 
     /// Says whether it was saved.

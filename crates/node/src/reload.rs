@@ -1,7 +1,7 @@
 //! SIGHUP: new credentials and certificates. Only connections whose credential changed are dropped.
 
 use crate::backend::Node;
-use crate::certificate::{Hosts, Validity};
+use crate::certificate::{Hosts, Validity, check_authority, pem_of};
 use crate::config::Config;
 use crate::input::Input;
 use crate::{make_durable, private};
@@ -23,8 +23,8 @@ pub struct Reloader {
     pub running: Config,
     /// Where clients are told to find the node.
     pub listed_address: String,
-    /// Those of the certificate in service.
-    pub hosts: Mutex<Hosts>,
+    /// The certificate in service, if there is any.
+    pub served_pem: Mutex<String>,
     pub credentials: Credentials,
     pub node: Arc<Node>,
 }
@@ -82,13 +82,14 @@ impl Reloader {
         if new != running && security.tls.is_some() {
             new.context("the TLS certificate cannot be read")?.check()?;
         }
-        let (mut served, hosts) =
-            (self.hosts.lock().expect("no holder panics"), Hosts::of(&security));
-        if security.tls.is_some() {
-            served.check_successor(&hosts, &self.listed_address)?;
+        let mut served = self.served_pem.lock().expect("no holder panics");
+        let pem = pem_of(&security);
+        if let Some(tls) = &config.tls {
+            Hosts::of(&served).check_successor(&Hosts::of(&pem), &self.listed_address)?;
+            check_authority(&served, &pem, &tls.certificate)?;
         }
         self.credentials.replace(&security)?;
-        *served = hosts;
+        *served = pem;
         self.report_access();
         self.node.report().certificate = new;
         let changed = needing_restart(&self.running, &config)?;

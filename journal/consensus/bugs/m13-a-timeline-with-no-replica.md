@@ -27,7 +27,7 @@ The cut applies to any log whose marked ledger the fleet lacks, with or without 
 
 **What it cost.** One more ledger record for each generation, up to 64 heads in each checkpoint, and an option that the operator must copy from the status. A page of history reads through all that is hidden, which was not measured.
 
-**What is left.** Only the first of these has a test. The others are by reading.
+**What that left.** Only the first of these had a test. The others are by reading.
 
 - If the copy was of a running fleet, and the abandoned timeline is the one that ran on, a committee that rotated there loses all its decisions. Nothing proves which of its epochs are from before the fork.
 - Where the kept ledger does not say how far the last common generation came, only what was archived at its end is kept. That is so if the kept timeline ran on, or began with a salvage or below level 7. If the abandoned one ran on in that generation, what it archived there stands.
@@ -35,4 +35,36 @@ The cut applies to any log whose marked ledger the fleet lacks, with or without 
 - If the timelines parted by machines that resumed with their memory, no generation began at the fork, so abandoned decisions can stand.
 
 **Tests.** `timelines::kept_logs` has nine shapes of fork, and reads by id, by reference, in the feed and in the history. It replaces the test that was expected to fail, which gave up the logs.
-`so_it_does_for_a_committee_that_rotated_in_an_abandoned_timeline_that_ran_on` is expected to fail. `a_timeline_with_no_replica_keeps_the_decisions_from_before_the_fork` follows the status on real processes.
+`a_timeline_with_no_replica_keeps_the_decisions_from_before_the_fork` follows the status on real processes.
+
+## The second fix: no option
+
+An option that the operator must copy left the default unsafe, so `--keep-logs` is gone.
+
+**Fix.**
+
+- The command keeps every log that loads, and marks it as abandoned in its claims. Such a log is a last resort. It yields to any elector with another log, and is set aside by any leader that did not poll as abandoned. That removes the objection in the table's last row.
+- Like an empty replica, it goes only by the voters that are on record. So a move in either timeline no longer costs the past, as long as one voter of the kept placement has a log. The log of an abandoned rebuild makes way.
+- The record of a generation's end has the running hashes of its last outcomes, and the salvage looks them up in its archive. A match proves the outcomes and their epochs to be common. A mismatch shows that both timelines ran on, as after machines resumed with their memory.
+- Where nothing says where they part, all of that generation is hidden. It used to stand.
+- If the kept timeline ran on from a copy, all of the copy's outcomes are kept, and not only the archived ones.
+- Below level 7 the command refuses, unless it is given `--drop-logs`.
+
+| Option, weighed by reading | Verdict |
+|---|---|
+| Give the kept log a last entry of a new life | Every replica would write another, and its uncommitted tail would pass for committed |
+| Set every abandoned follower aside, whoever leads | It needs no bit in the poll, but leaves one copy of the history until the others have refilled |
+| Keep a ledger head for each of the last rotations | It proves the epochs too, but only for a bounded number, and sees no resumed machine |
+| Below level 7, keep the logs and wait for `finish-upgrade` | The kept ledger has no ends of generations there, so little could be proved. And 0.8.0 would take such a log for a live one |
+
+**Cost.** Up to 29 hashes in the ledger for each generation. A salvage after a fork reads a few parts of the archive on the loop, which was not measured. A runbook of 0.8.0 needs one more option during the upgrade.
+
+**What is left.** The first has a test, and the others are by reading.
+
+- If the abandoned timeline ran on without a restart, and the kept one has no record of that generation's end, the generation's decisions read `interrupted`. That is so after machines resumed with their memory, until the kept side restarts, or if it began with a salvage or below level 7. The witnesses hold nothing about decisions, so the log could have parted at any of them.
+- If both ran on, the decisions between the highest hash that agrees and the fork are hidden too.
+- If machines resumed, and the abandoned side then restarted before it had anything witnessed, its decisions in between can pass for common.
+- The past is lost below level 7, or if no voter of the kept placement has a log. An abandoned log also yields to one that has merely lagged since before the fork.
+
+**Tests.** `plainly_giving_up_a_timeline_keeps_what_was_approved_before_the_fork` and `so_it_does_for_a_committee_that_rotated_in_an_abandoned_timeline_that_ran_on` were expected to fail.
+`kept_logs` also has moves, a rebuild, resumed machines and random forks, and the ordinary seeds now give up a timeline in this way. `so_it_does_if_the_kept_timeline_has_not_restarted_since_they_resumed` is expected to fail.

@@ -9,6 +9,17 @@
 **Fix.** If the running certificate covers the node's listed host, the new one must too. Otherwise clients come through a gateway, so the new one must cover the listed host or one of the old names.
 Sharing any name would not do, since two machines' certificates may both name `localhost`.
 
-**What it cost.** A new name takes a restart. A node does not know its clients' authorities, so it still takes a certificate from one that they do not trust.
+**What it cost.** A new name takes a restart.
 
 **Tests.** `a_certificate_for_another_host_does_not_replace_a_working_one`, which was expected to fail, and `a_successor_keeps_the_name_that_clients_use`.
+
+## Another authority
+
+A reload still took a certificate from an authority that clients do not trust.
+
+**Fix.** Each machine has a copy of the clients' `ca.pem` beside its certificate. If that vouches for the running certificate, it must for the new one.
+To require the same issuer would need no file, but public authorities change their intermediates, and a refused renewal would expire.
+
+**Cost.** A new authority must be added to the machines' copies too. A node that has no such file still cannot know.
+
+**Test.** `a_certificate_from_another_authority_is_taken_only_once_the_machine_lists_that`.

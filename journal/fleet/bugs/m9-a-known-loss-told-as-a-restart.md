@@ -30,3 +30,6 @@ A shard whose generation began so gives `salvage` as the cause.
 
 **Tests.** `lost_logs.rs` among the simulator's scripts: a revival, a give-up, and wipes with a power cut at 150 moments of the recovery. Those three failed before. A fourth wipes the disks in turn, and requires that no loss is told.
 `survivors_that_lagged_keep_their_history_and_the_shard_admits_its_loss` now has a new reader too.
+
+**A false loss in a move.** The rule counted either set of voters. But once the winner's log proves the joint step to be committed, most new voters hold all that is stable. So the old voters' losses no longer count then.
+Without that proof they still do. `a_move_records_no_loss_while_its_new_voters_have_their_disks` has both sets.

@@ -13,4 +13,15 @@ A sector that is bad for good would then have stopped the node for ever. So it a
 
 **Cost.** With such a sector, a node waits while all its peers run 0.8.0, or have that order with other signatures.
 
-**Left as it is.** A ledger's checkpoint is still given up after a failed read, since all its entries are kept. An order whose bytes are truly damaged on every node at once is still forgotten, but the log now says so.
+**Left as it is.** A ledger's checkpoint is still given up after a failed read, since all its entries are kept.
+
+## An order that is damaged on every node
+
+That was still forgotten, with a warning.
+
+**Fix.** A node that leaves an order out stores how many it had. It counts as blank until it has as many again, or has caught up. So one good copy mends all, and with none the fleet waits. `--accept-empty` is the way on.
+To ask for the order by its checksum, as after a failed read, would have stopped a node whose peers hold it with other signatures.
+
+**Cost.** The status lists such a node under `empty disk`, and only its log gives the cause. Release 0.8.0 ignores the number.
+
+**Test.** `a_write_off_that_is_damaged_on_every_node_is_forgotten_only_by_an_operators_word`.

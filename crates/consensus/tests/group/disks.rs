@@ -1,7 +1,10 @@
 //! No unanimous election does without disks that may only be unmounted.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use quorate_consensus::message::Body;
-use quorate_consensus::{NodeId, Role};
+use quorate_consensus::{Election, NodeId, Payload, Role};
 
 use crate::host::Disk;
 use crate::network::{Fate, Group};
@@ -88,15 +91,50 @@ fn blank_voters_are_waited_for_whichever_side_runs_the_last_release() {
     }
 }
 
+#[test]
+fn a_move_records_no_loss_while_its_new_voters_have_their_disks() {
+    for (wiped, is_a_loss) in [([B, C], false), ([D, E], true)] {
+        let mut group = Group::led_by_a(3, 5);
+        group.add_learners(A, &[D, E]);
+        group.enter_joint(A, &[A, D, E]);
+        group.run(LONG);
+        group.cut_power();
+        wiped.into_iter().for_each(|id| group.restore(id, Disk::default()));
+        group.ids().for_each(|id| group.raft(id).log_losses(true));
+        let has_told = Rc::new(Cell::new(None));
+        let told = has_told.clone();
+        group.route(move |it| {
+            if let Some(Payload::Elected { election, membership }) =
+                it.entries().last().map(|it| &it.payload)
+                && membership.is_joint()
+            {
+                told.set(told.get().or(Some(*election == Election::AfterLoss)));
+            }
+            Fate::After(1)
+        });
+        group.run(LONG);
+        assert_eq!(has_told.get(), Some(is_a_loss));
+    }
+}
+
 /// As the new replicas of a rebuilt shard are.
 #[test]
-#[should_panic(expected = "open bug M66: ")]
 fn empty_voters_of_the_last_release_that_miss_no_disk_hold_nothing_up() {
-    let [new, old] = [&[][..], &[B, C]].map(|old| {
+    for old in [&[][..], &[B, C]] {
         let (mut group, _) = Group::after_a_power_cut();
         [B, C].into_iter().for_each(|id| group.restore(id, Disk::default()));
-        group.a_wins_beside(old)
-    });
-    assert!(new);
-    assert!(old, "open bug M66: they pass for blank");
+        group.raft(A).set_newcomers([B, C].into());
+        assert!(group.a_wins_beside(old));
+    }
+}
+
+/// The winner's sweep shows that the rebuilt shard has served, so they may have disks after all.
+#[test]
+fn a_winner_that_took_blank_voters_for_newcomers_stands_again() {
+    let (mut group, _) = Group::after_a_power_cut();
+    [B, C].into_iter().for_each(|id| group.unmount(id));
+    group.raft(A).set_newcomers([B, C].into());
+    assert!(group.a_wins_beside(&[B, C]));
+    group.raft(A).set_newcomers([].into());
+    assert!(!group.a_wins_beside(&[B, C]));
 }

@@ -6,7 +6,7 @@ use crate::fleet::standing::{self, Standing};
 use crate::frame::Message;
 use crate::repair::Need;
 use crate::rewind::GREET_EVERY_MS;
-use crate::shard::{Group, Shard, holds};
+use crate::shard::{Group, Shard, holds, is_abandoned, newcomers};
 use crate::stop::unless_damaged;
 use quorate_consensus::Position;
 use quorate_protocol::ledger::Placement;
@@ -51,7 +51,12 @@ impl Core {
         shard: ShardId,
         placement: &Placement,
     ) -> Result<(), Stop> {
-        if self.shards.get(&shard).is_some_and(|local| local.group().lineage < placement.log()) {
+        // Only the abandoned timeline may have had a rebuild.
+        let is_in_the_way = |it: &Shard| {
+            let lineage = it.group().lineage;
+            lineage < placement.log() || lineage > placement.log() && it.raft().is_abandoned()
+        };
+        if self.shards.get(&shard).is_some_and(is_in_the_way) {
             self.close(shard)?;
         }
         if let Some(local) = self.shards.get(&shard)
@@ -69,7 +74,10 @@ impl Core {
                 self.repairs.reopen(group);
             }
         }
-        self.shards.entry(shard).and_modify(|local| local.handle_placement(placement));
+        self.shards.entry(shard).and_modify(|local| {
+            local.handle_placement(placement);
+            local.set_newcomers(newcomers(&self.host, shard));
+        });
         self.map_changed = true;
         Ok(())
     }
@@ -132,9 +140,26 @@ impl Core {
         }
     }
 
+    /// Sets aside the abandoned logs of rebuilds that the live timeline never had.
+    fn drop_abandoned(&mut self) -> Result<(), Stop> {
+        let (witness, store) = (&self.host.witness, &mut self.host.disk.store);
+        let is_useless = |it: &Group| {
+            self.shards.get(&it.shard).is_none_or(|open| open.group() != *it)
+                && is_abandoned(store, *it)
+                && witness.is_sure(it.shard)
+                && witness.placement(it.shard).log() < it.lineage
+        };
+        for group in Vec::from_iter(store.groups().map(Group::from_id).filter(is_useless)) {
+            store.set_aside(group.id())?;
+            store.drop_group(group.id());
+        }
+        Ok(())
+    }
+
     /// Drops the replicas of shards that have moved away, once most voters have just said that they hold
     /// as much. They did at the move, but this node may have been down since, and they may have lost disks.
     pub(super) fn drop_retired(&mut self) -> Result<(), Stop> {
+        self.drop_abandoned()?;
         let Self { host, shards, .. } = self;
         for shard in Vec::from_iter(shards.keys().copied()) {
             let local = &shards[&shard];

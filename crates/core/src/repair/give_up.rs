@@ -60,6 +60,14 @@ pub fn ledger(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<u64>, Stop> 
     Ok(Some(0))
 }
 
+/// Lets the node count without the orders that it has lost to damage. Returns whether there were any.
+pub fn orders(disk: Arc<dyn Disk>) -> Result<bool, Stop> {
+    let store = unless_damaged(files::open(disk, SEGMENT_BYTES))?;
+    let Some(mut store) = store.filter(files::lacks_orders) else { return Ok(false) };
+    files::owe_orders(&mut store, 0);
+    Ok(store.flush().map(|()| true)?)
+}
+
 pub(crate) fn check_reads(store: &Store) -> Result<(), Stop> {
     match store.has_failed_reads() {
         true => Err(Stop::Unread { files: store.unread_files().join(", ") }),

@@ -69,10 +69,16 @@ impl RosterNews {
         (vouched > version).then(|| (vouched, nodes.into_values().collect()))
     }
 
-    /// Whether one of its orders, up to the one that made `version`, is not what `own` has in that place.
-    pub fn departs_from(&self, own: &RosterHistory, version: u64) -> bool {
-        let own = own.orders.iter().take(version as usize).skip(self.known.len());
-        own.zip(&self.orders).any(|(own, other)| own.order.digest() != other.digest())
+    /// Whether its orders, up to the one that made `version`, depart from `own` before `node` has joined.
+    pub fn departs_before(&self, own: &RosterHistory, version: u64, node: crate::NodeId) -> bool {
+        let compared = own.orders.iter().take(version as usize).skip(self.known.len());
+        let first = compared
+            .zip(&self.orders)
+            .position(|(own, other)| own.order.digest() != other.digest());
+        first.is_some_and(|at| {
+            let orders = own.orders[..self.known.len() + at].into();
+            RosterHistory { orders, ..own.clone() }.first_and_last(node).is_none()
+        })
     }
 }
 

@@ -109,3 +109,27 @@ fn a_certificate_for_another_host_does_not_replace_a_working_one() {
     assert!(says("is not for 127.0.0.1"), "it took another host's certificate");
     network.heal();
 }
+
+#[test]
+fn a_certificate_from_another_authority_is_taken_only_once_the_machine_lists_that() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 1\nshards = 1", 1)).unwrap();
+    run(BINARY, &["cluster", "found", "fleet.toml", "--out", "net"], dir.path());
+    let machine = dir.path().join("net/machines/127.0.0.1");
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), &machine).unwrap(), dir);
+    network.heal();
+    let other = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    fs::write(machine.join("server.pem"), other.cert.pem()).unwrap();
+    fs::write(machine.join("server.key"), other.signing_key.serialize_pem()).unwrap();
+    let reload =
+        || run("sh", &["-c", &format!("kill -HUP {}", network.cluster.pid(0).unwrap())], &machine);
+    let says = |words| network.log(0).contains(words);
+    reload();
+    until("it has read them", || says("reloaded the tokens") || says("cannot reload"));
+    assert!(says("is from no authority in"), "it took a certificate that its clients refuse");
+    network.heal();
+    let trusted = fs::read_to_string(machine.join("ca.pem")).unwrap();
+    fs::write(machine.join("ca.pem"), trusted + &other.cert.pem()).unwrap();
+    reload();
+    until("it has taken it", || says("reloaded the tokens"));
+}

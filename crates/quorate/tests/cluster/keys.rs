@@ -1,6 +1,6 @@
 //! Nodes whose keys are replaced.
 
-use crate::harness::Network;
+use crate::harness::{Network, run, until};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Algorithm, SecretKey};
 use quorate_protocol::NodeId;
@@ -84,4 +84,33 @@ fn a_removal_lists_the_nodes_that_were_voted_in_with_another_cluster_file() {
     network.cluster.remove(&[0]).unwrap();
     assert!(network.clients_file().trust().accepts(&key));
     network.quorate("fleet status --wait 90s");
+}
+
+#[test]
+fn a_node_that_was_rekeyed_in_an_abandoned_timeline_stops_no_other() {
+    let network = Network::up(3, 3);
+    let sh = |script| run("sh", &["-ec", script], network.dir.path());
+    network.kill(0..3);
+    sh("mkdir first; cp -a nodes cluster.toml first");
+    network.heal();
+    network.rekey(2);
+    network.kill(0..3);
+    sh("mv nodes abandoned; rm -rf home; mv first/* .");
+    network.heal();
+    let mut committees = network.found_committees();
+    network.quorate("fleet retention 30d --key fleet/operator.key --yes");
+    for id in 0..3 {
+        until("it has the order", || network.metric(id, "quorate_roster_version") == Some(1.0));
+    }
+    network.kill([2]);
+    sh("rm -r nodes/2; mv abandoned/2 nodes");
+    network.cluster.start(2).unwrap();
+    for id in 0..2 {
+        until("it has called thrice", || {
+            assert!(network.cluster.pid(id).is_some(), "{}", network.log(id));
+            network.metric(id, "quorate_peer_refusals_total") >= Some(3.0)
+        });
+    }
+    network.kill([2]);
+    network.work(&mut committees);
 }

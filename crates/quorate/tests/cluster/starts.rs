@@ -165,8 +165,8 @@ fn empty_disks_beside_the_foundings_own_lists_of_peers_do_not_found_the_fleet_ag
     network.start_and_wait_for_an_operator(&committees);
 }
 
-#[test]
-fn founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_calls() {
+/// The founders have stopped. Also returns the committees of the later nodes' side, and those of theirs.
+fn after_a_split() -> (Network, [Vec<Committee>; 2]) {
     let network = Network::up(3, 3);
     let later = network.cluster.grow(4).unwrap();
     let committees = network.found_committees();
@@ -179,6 +179,8 @@ fn founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_cal
     for id in 0..3 {
         until("it has the order", || network.metric(id, "quorate_roster_version") == Some(1.0));
     }
+    let mut founders_own = network.found_committees();
+    network.work(&mut founders_own);
     later.iter().for_each(|id| network.cluster.resume(*id).unwrap());
     until("all have stopped", || (0..3).all(|id| network.cluster.pid(id).is_none()));
     assert!(later.iter().all(|id| network.cluster.pid(*id).is_some()));
@@ -187,10 +189,36 @@ fn founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_cal
     assert_eq!(has_split(), 1);
     drop(network.cluster.start(0));
     until("it stops again", || has_split() == 2);
-    network.make_blank(&[0, 1, 2]);
-    network.accept_when_advised(&[0, 1, 2]);
+    until("it has exited", || network.cluster.pid(0).is_none());
+    (network, [committees, founders_own])
+}
+
+#[test]
+fn founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_calls() {
+    let (network, [committees, _]) = after_a_split();
+    for id in 0..3 {
+        network.quorate(&format!("node --config nodes/{id}/node.toml --give-up-timeline"));
+    }
     network.heal();
     network.check_epochs(&committees);
+}
+
+#[test]
+fn the_side_that_went_back_can_be_kept_after_a_split_and_loses_nothing() {
+    let (network, [_, mut committees]) = after_a_split();
+    network.kill(3..7);
+    for id in 0..3 {
+        assert!(
+            network.log(id).contains("delete node.peers.json and run `quorate node --trust-disk`")
+        );
+        fs::remove_file(network.data_dir(id).with_file_name("node.peers.json")).unwrap();
+        network.quorate(&format!("node --config nodes/{id}/node.toml --trust-disk"));
+        network.cluster.start(id).unwrap();
+    }
+    network.quorate("fleet status --wait 90s --via 0");
+    committees.iter_mut().for_each(|committee| committee.may_sign_anew = true);
+    network.work(&mut committees);
+    network.check(&committees);
 }
 
 pub struct Copy(pub Child);

@@ -102,7 +102,7 @@ fn a_timeline_with_no_replica_keeps_the_decisions_from_before_the_fork() {
     ));
     let elsewhere = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=net/cluster.toml";
     desk.ok(&format!("{elsewhere} {remove} -k bob.key --remove carol"));
-    let abandoned = desk.id(&format!("{elsewhere} {pay}"));
+    let abandoned = desk.id(&format!("{elsewhere} {}", pay.replace(" pay ", " other ")));
     let go_back = "mv net/nodes/$n/data abandoned$n && mv old$n net/nodes/$n/data";
     desk.ok(&format!("{down} && for n in 0 1 2 3 4; do {go_back}; done && {up}"));
     desk.ok(&format!("{remove} -k carol.key --remove bob"));
@@ -113,7 +113,8 @@ fn a_timeline_with_no_replica_keeps_the_decisions_from_before_the_fork() {
     };
     on_others("rm -r net/nodes/$n/data && mv abandoned$n net/nodes/$n/data");
     desk.cluster().start_all().unwrap();
-    let advice = "quorate fleet status | grep -o -- '--give-up-timeline --keep-logs.*'";
+    let advice =
+        "quorate fleet status | grep -A1 'has no replica' | grep -o -- '--give-up-timeline$'";
     let options =
         desk.ok(&format!("for _ in $(seq 300); do {advice} && exit; sleep 0.2; done; exit 1"));
     on_others("quorate cluster stop --dir net $n");

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::proof::Receipt;
 use quorate_protocol::stored::Unreadable;
-use quorate_protocol::stream::Tag;
+use quorate_protocol::stream::{OutcomesHash, Tag};
 use quorate_protocol::{Birth, EpochNumber, Failure, Generation, Id, Link, Name};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
@@ -66,18 +66,37 @@ impl Cuts {
 }
 
 impl ShardState {
-    /// None unless the log is of another timeline than the fleet's ledger, which has these `landmarks`.
+    /// None unless the log is known to be of another timeline than the fleet's ledger, which has these `landmarks`.
+    /// An operator has said so if it `is_given_up`. `stored_hash` gives [`Self::stored_hash`].
     pub fn parting<E>(
         &self,
         landmarks: &[&Record],
+        is_given_up: bool,
         is_on_record: impl Fn(Head) -> Result<bool, E>,
+        stored_hash: impl Fn(OutcomeNumber) -> Result<Option<OutcomesHash>, E>,
     ) -> Result<Option<Parting>, E> {
         if is_on_record(self.saved.ledger.witnessed())? {
             return Ok(None);
         }
-        let Some((tag, common)) = self.last_in_common(landmarks) else { return Ok(None) };
-        let end = self.saved.v7.abandoned.ends.iter().find(|(of, _)| *of == tag);
-        let shares_epochs = end.map_or(Ok(false), |(_, head)| is_on_record(*head))?;
+        let Some(fork) = self.last_in_common(landmarks) else {
+            return Ok(Some(Parting { common: 0, shares_epochs: false }));
+        };
+        let end = self.saved.v7.abandoned.ends.iter().find(|(of, _)| *of == fork.tag);
+        let ends_on_record = end.map(|(_, head)| is_on_record(*head)).transpose()?;
+        let ran_on = fork.is_present || ends_on_record == Some(false);
+        let rungs = fork.theirs.iter().flat_map(|it| &it.rungs).filter(|it| it.0 <= fork.outcomes);
+        let (proved, differs) = self.highest_shared(rungs.copied(), stored_hash)?;
+        let believed = match fork.theirs {
+            // The witnesses may only have gone back, and then nothing contradicts the log.
+            None if fork.is_present && !fork.is_followed_there && !is_given_up => return Ok(None),
+            // Nothing says where within that generation they part.
+            None if ran_on => fork.inherited,
+            // Both ran on, as after machines have resumed with their memory.
+            Some(theirs) if differs || ran_on && theirs.outcomes > fork.outcomes => fork.inherited,
+            _ => fork.by_count,
+        };
+        let common = believed.max(proved.unwrap_or(0));
+        let shares_epochs = ends_on_record == Some(true) || proved == Some(common);
         Ok(Some(Parting { common, shares_epochs }))
     }
 

@@ -145,3 +145,29 @@ fn a_write_off_in_a_bad_sector_is_borrowed_from_a_peer() {
     aged.script.start(&ALL);
     assert_all_know_the_write_off(&mut aged);
 }
+
+#[test]
+fn a_write_off_that_is_damaged_on_every_node_is_forgotten_only_by_an_operators_word() {
+    for spoilt in [&ALL[1..], &ALL] {
+        let (mut aged, _) = with_an_old_write_off();
+        let signed = aged.script.world.charter.fleet_genesis().hash().0;
+        spoilt.iter().for_each(|node| aged.spoil(*node, "witness", &signed));
+        for _ in 0..2 {
+            aged.restart_all();
+            aged.script.world.sleep(20_000);
+        }
+        if spoilt == ALL {
+            let fleet = aged.script.fleet(0);
+            assert!(fleet.network.written_off.is_empty(), "the order was not damaged");
+            assert!(fleet.reports.iter().all(|it| it.blank && !it.witness_sure));
+            aged.script.cut_power(&ALL);
+            for node in ALL {
+                assert!(give_up::orders(Arc::new(aged.disk(node))).unwrap());
+            }
+            aged.script.start(&ALL);
+            aged.script.order(0, Order::WriteOff { nodes: vec![5] }).unwrap();
+        }
+        assert_all_know_the_write_off(&mut aged);
+        aged.script.rotate(0);
+    }
+}

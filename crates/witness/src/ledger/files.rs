@@ -138,11 +138,29 @@ pub(crate) fn shed_damaged_orders(store: &mut Store, shards: u32) -> Result<(), 
     }
     let orders = orders(store)?;
     if orders.contains(&None) && !store.has_failed_reads() {
-        tracing::warn!("a stored order is damaged, and is forgotten unless another node has it");
+        let owed = owed_orders(store).max(orders.len() as u64);
         store.drop_group(group);
+        owe_orders(store, owed);
         (1..).zip(orders.iter().flatten()).for_each(|(at, order)| store.append(group, at, order));
     }
     Ok(())
+}
+
+/// How many detached orders the store had when it left some out, or 0 once that is settled.
+pub fn owed_orders(store: &Store) -> u64 {
+    store.state(ORDERS).try_into().map_or(0, u64::from_le_bytes)
+}
+
+/// Sets that number.
+pub fn owe_orders(store: &mut Store, count: u64) {
+    if owed_orders(store) != count {
+        store.set_state(ORDERS, &count.to_le_bytes());
+    }
+}
+
+/// Whether it has fewer since. The node then counts as blank, since every other may have lost them too.
+pub fn lacks_orders(store: &Store) -> bool {
+    store.last_index(ORDERS) < owed_orders(store)
 }
 
 /// Drops a ledger, and keeps only its promise. Only an operator may ask for this: it is a lost disk.

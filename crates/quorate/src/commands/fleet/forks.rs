@@ -37,9 +37,7 @@ pub fn describe(forks: &[Fork]) -> String {
                     epoch.committee, epoch.number
                 );
             }
-            let mut keep = String::new();
             if !timeline.lacks.is_empty() {
-                keep = format!(" --keep-logs {}", list(&timeline.lacks));
                 let shards = numbered("shard", &timeline.lacks);
                 _ = writeln!(
                     text,
@@ -49,7 +47,7 @@ pub fn describe(forks: &[Fork]) -> String {
             let rivals = numbered("node", &fork.rivals_of(timeline));
             _ = writeln!(
                 text,
-                "      to keep it, stop {rivals} and run there: quorate node --config FILE --give-up-timeline{only}{keep}"
+                "      to keep it, stop {rivals} and run there: quorate node --config FILE --give-up-timeline{only}"
             );
         }
         let mut unknown = [&fork.unplaced[..], &fork.silent].concat();

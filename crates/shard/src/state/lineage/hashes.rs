@@ -51,9 +51,23 @@ impl ShardState {
     }
 
     /// None if the next outcome has left memory.
-    fn hash_through(&self, number: OutcomeNumber) -> Option<OutcomesHash> {
+    pub(in crate::state) fn hash_through(&self, number: OutcomeNumber) -> Option<OutcomesHash> {
         let next = self.ended.rows_after(number)?.next();
         Some(next.map_or(self.saved.v7.hashes.ladder.top(), |(_, row)| row.hash_before()))
+    }
+
+    /// The rungs up to `last`, which is still in memory, and the highest first.
+    pub(super) fn rungs_through(&self, last: OutcomeNumber) -> Box<[Rung]> {
+        let hashes = &self.saved.v7.hashes;
+        let top = self.hash_through(last).filter(|_| hashes.after.is_some_and(|it| it < last));
+        let lower = hashes.ladder.rungs().into_iter().filter(|it| it.0 < last);
+        top.map(|hash| (last, hash)).into_iter().chain(lower).collect()
+    }
+
+    /// Whether it has had a hash of just the outcomes that another log may have up to `number`.
+    pub(super) fn has_hashed(&self, number: OutcomeNumber) -> bool {
+        self.saved.v7.hashes.after.is_some_and(|it| it < number)
+            && self.saved.recovery.continuity.hole_after(number - 1).is_none()
     }
 
     /// Tests the belief that a reader shares the outcomes up to `claimed`, in the generation of row `at`.

@@ -10,6 +10,7 @@
 use crate::state::lineage::Rung;
 use crate::state::stored::Row;
 use crate::state::{ArchiveReader, LogIndex, OutcomeNumber, ShardState, Slot};
+use quorate_protocol::stream::OutcomesHash;
 use quorate_protocol::{Failure, Id, Millis};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -34,6 +35,24 @@ pub(super) struct Shelf {
 }
 
 impl ShardState {
+    /// The hash of the outcomes up to `number`, unless the archive has dropped it.
+    pub fn stored_hash(
+        &self,
+        number: OutcomeNumber,
+        archive: &impl ArchiveReader,
+    ) -> Result<Option<OutcomesHash>, Failure> {
+        let number = self.saved.recovery.continuity.past_holes(number);
+        if let Some(hash) = self.hash_through(number) {
+            return Ok(Some(hash));
+        }
+        if !archive.is_whole() {
+            return Ok(None);
+        }
+        let mut windows = Windows::default();
+        let window = windows.find(number + 1, &self.shelf(), archive)?;
+        Ok(window.and_then(|it| it.rows_from(number + 1).next()).map(|(_, row)| row.hash_before()))
+    }
+
     pub(super) fn shelf(&self) -> Shelf {
         Shelf {
             last: self.ended.archived(),

@@ -92,7 +92,6 @@ fn one_of_the_live_chain_outlasts_any_number_of_lost_rotations() {
 
 /// Only a node with no replica of the shard holds the timeline that is kept. Each approval is archived.
 #[test]
-#[should_panic(expected = "open bug M13")]
 fn plainly_giving_up_a_timeline_keeps_what_was_approved_before_the_fork() {
     let mut scenario = Scenario::calm(5, 3, 1);
     scenario.tuning.checkpoint_ms = 1000;
@@ -127,5 +126,5 @@ fn plainly_giving_up_a_timeline_keeps_what_was_approved_before_the_fork() {
     script.world.sleep(10_000);
     assert_eq!(script.read(0).0, 2);
     assert_eq!(script.outcome(0, &abandoned), Err(Refusal::Interrupted), "its epoch had ended");
-    assert_eq!(script.outcome(0, &common), Ok(Outcome::Approved), "open bug M13");
+    assert_eq!(script.outcome(0, &common), Ok(Outcome::Approved));
 }

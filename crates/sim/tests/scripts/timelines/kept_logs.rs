@@ -1,4 +1,4 @@
-//! The operator keeps a timeline that is on no replica of the shard, and the logs of the other one.
+//! The operator keeps a timeline that is on no replica of the shard, so the logs of the other one are all that is left.
 
 use crate::items::Item;
 use crate::script::Script;
@@ -6,7 +6,8 @@ use quorate_core::timeline;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::FeedQuery;
 use quorate_protocol::*;
-use quorate_sim::Scenario;
+use quorate_sim::{Scenario, Snapshot, pick};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::sync::Arc;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -21,7 +22,22 @@ struct Fork {
     original: Option<Side>,
     checkpoint_ms: u64,
     abandoned_rotations: u32,
+    /// The copies have the machines' memory, so neither timeline begins with a restart.
+    resumes: bool,
+    /// The timeline in which the shard has replaced a replica.
+    moved: Option<Side>,
+    /// Further approvals, and then restarts: before the fork, in the kept timeline and in the abandoned one.
+    more: [(u32, u32); 3],
 }
+
+const PLAIN: Fork = Fork {
+    original: None,
+    checkpoint_ms: 1000,
+    abandoned_rotations: 1,
+    resumes: false,
+    moved: None,
+    more: [(0, 0); 3],
+};
 
 impl Script {
     fn fed(&mut self) -> Vec<Id> {
@@ -50,6 +66,24 @@ impl Script {
         }
     }
 
+    fn go_on(&mut self, (approvals, restarts): (u32, u32)) -> Vec<Item> {
+        let items = Vec::from_iter((0..approvals).map(|_| self.approved(0)));
+        for _ in 0..restarts {
+            self.restart(&self.others(&[]));
+            self.world.sleep(5000);
+        }
+        items
+    }
+
+    fn snapshots(&self) -> Vec<Snapshot> {
+        self.world.ids().map(|id| self.world.snapshot(id)).collect()
+    }
+
+    fn resume_all(&mut self, snapshots: &[Snapshot]) {
+        (0..).zip(snapshots).for_each(|(id, it)| self.world.restore(id, it));
+        self.world.drop_frames();
+    }
+
     fn live_the_abandoned_time(&mut self, rotations: u32, undecided: &Item) -> Vec<Item> {
         assert_eq!(self.send(0, undecided.vote(Choice::Reject)), Ok(Outcome::Rejected));
         let withdrawn = self.open(0, 60_000);
@@ -62,17 +96,22 @@ impl Script {
 }
 
 impl Fork {
-    /// Checks that nothing of the abandoned time stands. Returns an approval from before the fork.
-    fn settle(self) -> (Script, Item) {
+    /// Checks that nothing of the abandoned time stands. Returns the approvals from before the fork.
+    fn settle(self) -> (Script, Vec<Item>) {
         let mut scenario = Scenario::calm(5, 3, 1);
         scenario.tuning.checkpoint_ms = self.checkpoint_ms;
+        if self.moved.is_some() {
+            (scenario.has_one_zone, scenario.tuning.heal_after_ms) = (true, 3000);
+        }
         let mut script = Script::new(scenario);
         let (all, shard) = (script.others(&[]), script.replicas(0));
         let kept = script.others(&shard)[0];
         let others = script.others(&[kept]);
+        let mut past = script.go_on(self.more[0]);
         let (common, undecided) =
             (script.ended(0, "common", Choice::Approve), script.open(0, 600_000));
         script.world.sleep(5000);
+        let memories = self.resumes.then(|| script.snapshots());
         let (first, first_epoch) = (script.back_up(&all), script.epoch.clone());
 
         let (mut disks, mut abandoned, mut kept_epoch) = (Vec::new(), Vec::new(), None);
@@ -81,15 +120,29 @@ impl Fork {
         for side in sides {
             if Some(side) != self.original {
                 script.world.drop_frames();
-                script.restore(&first);
+                match &memories {
+                    Some(memories) => script.resume_all(memories),
+                    None => script.restore(&first),
+                }
                 script.epoch = first_epoch.clone();
             }
             if side == Side::Kept {
                 assert_eq!(script.send(0, undecided.vote(Choice::Approve)), Ok(Outcome::Approved));
                 script.rotate_apart(0, 1);
+                script.go_on(self.more[1]);
                 kept_epoch = Some(script.epoch.clone());
             } else {
                 abandoned = script.live_the_abandoned_time(self.abandoned_rotations, &undecided);
+                abandoned.extend(script.go_on(self.more[2]));
+            }
+            if self.resumes && side == Side::Kept && self.original == Some(Side::Abandoned) {
+                script.go_on((0, 1));
+            }
+            if self.moved == Some(side) {
+                script.cut_power(&[kept, shard[2]]);
+                script.world.sleep(20_000);
+                assert!(!script.replicas(shard[0]).contains(&shard[2]), "{self:?}");
+                script.start(&[kept]);
             }
             script.world.sleep(5000);
             disks.extend(script.back_up(&if side == Side::Kept {
@@ -105,7 +158,7 @@ impl Fork {
             let disk = script.world.machine(*id).disk.clone();
             disk.restore(image);
             if *id != kept {
-                timeline::give_up_but_keep(Arc::new(disk), &[0], &[0], 1).unwrap();
+                timeline::give_up(Arc::new(disk), &[0], 1).unwrap();
             }
         }
         script.start(&all);
@@ -121,7 +174,8 @@ impl Fork {
             assert!(matches!(script.given(0, &again), Err(Refusal::OnHold { .. })), "{self:?}");
             script.restart(&all);
         }
-        (script, common)
+        past.push(common);
+        (script, past)
     }
 }
 
@@ -136,28 +190,144 @@ fn giving_up_a_timeline_keeps_what_was_approved_before_the_fork() {
         (None, never_ms, 1),
         (Some(Side::Kept), 1000, 0),
         (Some(Side::Kept), 1000, 2),
+        (Some(Side::Kept), never_ms, 1),
         (Some(Side::Abandoned), 1000, 0),
         (Some(Side::Abandoned), never_ms, 0),
     ] {
-        let fork = Fork { original, checkpoint_ms, abandoned_rotations };
-        let (mut script, common) = fork.settle();
-        assert_eq!(script.outcome(0, &common), Ok(Outcome::Approved), "{fork:?}");
-        assert_eq!(script.certify(0, &common), Ok(Outcome::Approved), "{fork:?}");
-        assert_eq!(script.latest(0, "common"), Ok(common.id), "{fork:?}");
-        script.world.sleep(60_000);
-        let later = script.approved(0);
-        script.world.sleep(5000);
-        assert_eq!(script.fed(), [common.id, later.id], "{fork:?}");
-        assert_eq!(script.paged_history(), [common.id, later.id], "{fork:?}");
+        Fork { original, checkpoint_ms, abandoned_rotations, ..PLAIN }.assert_keeps_the_past();
     }
 }
 
-/// Its log began no generation at the fork, so nothing proves which of its epochs are from before.
+impl Fork {
+    fn assert_keeps_the_past(self) {
+        let (mut script, mut items) = self.settle();
+        for item in &items {
+            assert_eq!(script.outcome(0, item), Ok(Outcome::Approved), "{self:?}");
+            assert_eq!(script.certify(0, item), Ok(Outcome::Approved), "{self:?}");
+        }
+        assert_eq!(script.latest(0, "common"), Ok(items.last().unwrap().id), "{self:?}");
+        script.world.sleep(60_000);
+        items.push(script.approved(0));
+        script.world.sleep(5000);
+        let ids = Vec::from_iter(items.iter().map(|it| it.id));
+        assert_eq!(script.fed(), ids, "{self:?}");
+        assert_eq!(script.paged_history(), ids, "{self:?}");
+    }
+}
+
+#[test]
+fn random_forks_keep_their_past_and_nothing_else() {
+    super::random::play_each("0..40", |seed| {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let sides = [None, Some(Side::Kept), Some(Side::Abandoned)];
+        let fork = Fork {
+            original: pick(rng, &sides),
+            checkpoint_ms: pick(rng, &[1000, 20_000, 3_600_000]),
+            abandoned_rotations: rng.random_range(0..3),
+            resumes: rng.random_bool(0.3),
+            moved: pick(rng, &sides).filter(|_| rng.random()),
+            more: [(); 3].map(|()| (pick(rng, &[0, 3, 11, 40]), pick(rng, &[0, 0, 1, 2]))),
+        };
+        if fork.resumes { drop(fork.settle()) } else { fork.assert_keeps_the_past() }
+    });
+}
+
+/// The live timeline has moved a replica to a node on which the abandoned one had rebuilt the shard.
+#[test]
+fn the_log_of_an_abandoned_rebuild_makes_way() {
+    let mut scenario = Scenario { has_one_zone: true, ..Scenario::calm(7, 3, 1) };
+    scenario.tuning.heal_after_ms = 3000;
+    let mut script = Script::new(scenario);
+    let (all, old) = (script.others(&[]), script.replicas(0));
+    let spare = script.others(&old);
+    let first = script.back_up(&all);
+    script.cut_power(&old);
+    script.order(spare[0], fleet::Order::WriteOff { nodes: old.clone() }).unwrap();
+    let rebuild = script.rebuild(spare[0], &spare[..3]);
+    script.order(spare[0], rebuild).unwrap();
+    script.approved(spare[0]);
+    let disks = script.back_up(&spare[..3]);
+
+    script.world.drop_frames();
+    script.restore(&first);
+    let item = script.approved(old[0]);
+    script.world.sleep(2000);
+    script.cut_power(&[old[2], spare[3]]);
+    script.world.sleep(20_000);
+    script.start(&[old[2], spare[3]]);
+    let live = script.replicas(old[0]);
+    let (id, image) = disks.iter().find(|(id, _)| live.contains(id)).unwrap();
+    script.cut_power(&all);
+    let disk = script.world.machine(*id).disk.clone();
+    disk.restore(image);
+    timeline::give_up(Arc::new(disk), &[0], 1).unwrap();
+    for _ in 0..2 {
+        script.restart(&all);
+        assert_eq!(script.certify(*id, &item), Ok(Outcome::Approved));
+        script.world.sleep(10_000);
+        assert!(script.world.metrics(*id).unwrap().ready);
+    }
+}
+
+/// Its log began no generation at the fork, so only the hashes prove which of its epochs are from before.
+#[test]
+fn so_it_does_for_a_committee_that_rotated_in_an_abandoned_timeline_that_ran_on() {
+    Fork { original: Some(Side::Abandoned), ..PLAIN }.assert_keeps_the_past();
+}
+
+#[test]
+fn so_it_does_if_either_timeline_has_replaced_a_replica() {
+    for side in [Side::Kept, Side::Abandoned] {
+        Fork { moved: Some(side), ..PLAIN }.assert_keeps_the_past();
+    }
+}
+
+/// The kept timeline has restarted since, so its ledger has the hashes.
+#[test]
+fn so_it_does_if_the_machines_resumed_with_their_memory() {
+    Fork { original: Some(Side::Abandoned), resumes: true, ..PLAIN }.assert_keeps_the_past();
+}
+
+/// Nothing of the abandoned time stands, but no record says where that began.
 #[test]
 #[should_panic(expected = "open bug M13")]
-fn so_it_does_for_a_committee_that_rotated_in_an_abandoned_timeline_that_ran_on() {
-    let fork =
-        Fork { original: Some(Side::Abandoned), checkpoint_ms: 1000, abandoned_rotations: 1 };
-    let (mut script, common) = fork.settle();
-    assert_eq!(script.outcome(0, &common), Ok(Outcome::Approved), "open bug M13");
+fn so_it_does_if_the_kept_timeline_has_not_restarted_since_they_resumed() {
+    let (mut script, past) = Fork { original: Some(Side::Kept), resumes: true, ..PLAIN }.settle();
+    assert_eq!(script.outcome(0, &past[0]), Ok(Outcome::Approved), "open bug M13");
+}
+
+/// Both timelines have used one term, and the abandoned logs are longer or shorter.
+#[test]
+fn an_abandoned_log_never_passes_for_a_live_one_of_the_same_term() {
+    for counts in [[1, 9], [9, 1]] {
+        let mut script = Script::new(Scenario::calm(3, 3, 1));
+        let all = script.others(&[]);
+        script.approved(0);
+        script.world.sleep(5000);
+        let (memories, first_epoch) = (script.snapshots(), script.epoch.clone());
+        let [(abandoned, disks), (kept, _)] = counts.map(|count| {
+            script.resume_all(&memories);
+            script.epoch = first_epoch.clone();
+            script.rotate_apart(0, count);
+            let items = Vec::from_iter((0..count).map(|_| script.approved(0)));
+            script.world.sleep(2000);
+            (items, script.back_up(&all[1..]))
+        });
+        script.cut_power(&all);
+        script.world.drop_frames();
+        for (id, image) in &disks {
+            let disk = script.world.machine(*id).disk.clone();
+            disk.restore(image);
+            timeline::give_up(Arc::new(disk), &[0], 1).unwrap();
+        }
+        script.start(&all);
+        for away in all {
+            script.world.sleep(40_000);
+            script.cut_power(&[away]);
+            let asked = (away + 1) % 3;
+            kept.iter().for_each(|it| assert_eq!(script.certify(asked, it), Ok(Outcome::Approved)));
+            abandoned.iter().for_each(|it| assert!(script.outcome(asked, it).is_err()));
+            script.start(&[away]);
+        }
+    }
 }

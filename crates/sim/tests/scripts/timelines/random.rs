@@ -316,7 +316,7 @@ fn a_disk_from_the_middle_of_an_abandoned_recovery_stops_no_good_node() {
     play_each("0..60", play_briefly);
 }
 
-fn play_each(usual_seeds: &str, play: fn(u64)) {
+pub(super) fn play_each(usual_seeds: &str, play: fn(u64)) {
     let seeds = std::env::var("TIMELINE_SEEDS").unwrap_or(usual_seeds.into());
     let (first, end) = seeds.split_once("..").expect("TIMELINE_SEEDS is FIRST..END");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
