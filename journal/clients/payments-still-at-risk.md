@@ -22,6 +22,8 @@ Refusing both is a way out. It takes either a reference for every open, or a sea
 
 Alice has approved in a 2-of-3, Carol's key is revoked, and its thief approves. Promise P4 says that the captured epoch alone judges, so that vote must count and ends the decision. It then rests on a revoked key, so promise S holds it. To count Bob's later vote would change a final tally that the feed has already given. To delay the thief's vote until Bob's has come is to refuse it whenever Bob stays silent. So no fix keeps P4. Nothing is paid wrongly, and `executor release` leads out.
 
+A second model proposed to keep Bob's later signature beside the final tally, and to clear the approval with it. That keeps P4, but makes a double payment. `revoked` is documented to last for ever, and the manual says to open such a decision anew. If the members have done so and Bob's delayed vote then arrives, both are clear. The libraries' feeds would also have passed the first for good. So we judged that by reading, and did not build it.
+
 ## Limits that the manual states
 
 These were judged by reading, and have no test that is expected to fail.

@@ -283,7 +283,7 @@ def test_a_feed_stops_at_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze
         with client.feed(pinned="any", committee="vault") as feed:
             page = next(page for page in feed if page.held)
     with restore(fleet) as client:
-        assert client.committee("vault").decision(stolen.id).tally.clearance == "frozen"
+        assert client.committee("vault").decision(stolen.id).status().tally.clearance == "frozen"
         pardon_the_loss(client, alice, bob)
         resumed = {"committee": "vault", "after": {0: page.bookmark}}
         with client.feed(pinned="any", **resumed) as feed:

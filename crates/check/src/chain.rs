@@ -22,10 +22,6 @@ impl Chain {
         std::mem::replace(self, Self { is_void: true, ..Self::default() }).epochs.into_values()
     }
 
-    pub fn has_had_safeguards(&self) -> bool {
-        self.epochs.values().any(|it| it.safeguards.is_some())
-    }
-
     pub fn is_void(&self) -> bool {
         self.is_void
     }

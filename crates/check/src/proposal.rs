@@ -28,6 +28,8 @@ struct Wait {
     earliest_end: Option<Micros>,
     /// When an answer first showed that it is approved and waits.
     shown_at: Option<Micros>,
+    /// When an answer first showed it open, with the old epoch's quorum. No loss of a shard undoes that.
+    backed_at: Option<Micros>,
     /// Whose vetoes were ever shown to count. No loss lets it execute against them.
     vetoers: BTreeSet<Key>,
 }
@@ -109,12 +111,11 @@ impl Proposal {
         self.revokes().filter(move |_| is_backed)
     }
 
-    /// Whether it was seen by then to wait for a revocation in `live`, and no vetoes can have ended that.
+    /// Whether it was seen by then to have the old quorum for a revocation in `live`. No ending lifts that hold.
     pub fn surely_holds(&self, live: &Epoch, by: Micros) -> bool {
         self.next.parent == live.hash
-            && self.wait.shown_at.is_some_and(|at| at < by)
+            && self.wait.backed_at.is_some_and(|at| at < by)
             && self.revokes().next().is_some()
-            && !self.may_be_vetoed()
     }
 
     fn revokes(&self) -> impl Iterator<Item = Key> {
@@ -242,6 +243,12 @@ impl Proposal {
         require!(follows || excused, Justification, "its outcome does not follow from its votes");
         if passes && outcome == Outcome::Open {
             self.wait.shown_at.get_or_insert(at);
+        }
+        let locked = self.succession().filter(|it| it.delay().is_some());
+        if outcome == Outcome::Open
+            && locked.is_some_and(|it| it.has_old_quorum_if(chose(Choice::Approve)))
+        {
+            self.wait.backed_at.get_or_insert(at);
         }
         let vetoers = votes.iter().filter(|(_, choice)| *choice == Choice::Veto);
         self.wait.vetoers.extend(vetoers.map(|(key, _)| key));

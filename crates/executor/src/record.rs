@@ -313,7 +313,7 @@ impl fmt::Display for Obstacle {
             ),
             Self::Frozen(epoch) => write!(f, "frozen in epoch {epoch}"),
             Self::Revoking => f.write_str(
-                "waiting to revoke a key; if that proposal has ended, revoke or pardon the key",
+                "waiting to revoke a key; if no such proposal is open, revoke or pardon each reported key",
             ),
             Self::Restored => write!(f, "restored from a backup; {}", words::AFTER_A_RESTORE),
             Self::Failing(why) => f.write_str(why),

@@ -298,7 +298,6 @@ fn nor_is_it_forgotten_if_its_backers_have_reported_the_key_too() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M32: ")]
 fn a_revocation_that_was_cut_short_before_the_upgrade_holds_approvals_after_it() {
     let mut story =
         Story::of(Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(3, 3, 1) });
@@ -313,7 +312,97 @@ fn a_revocation_that_was_cut_short_before_the_upgrade_holds_approvals_after_it()
     script.world.sleep(5000);
     script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
     script.world.sleep(5000);
-    assert!(script.view(0).revocation.is_some(), "open bug M32: nothing is held");
+    assert!(script.view(0).revocation.is_some(), "nothing is held");
+    let last = story.prepare_pardon(operator(THIEF).1.key.into());
+    story.script.insist(0, last).unwrap();
+    story.script.world.sleep(3_700_000);
+    assert_eq!(story.script.view(0).revocation, None);
+}
+
+/// Under a lock, the last approver has already reported the thief, so that approval adds no report.
+/// Returns the thief's decision, and the last approval of his revocation, unsent.
+fn all_but_revoked(story: &mut Story) -> (Decision, Request) {
+    let loot = story.decide(THIEF, THIEF);
+    let lock = Safeguards { rotation_delay_ms: 3_600_000, veto_threshold: 2, recovery: None };
+    story.rotate(0, |it| it.safeguards = Some(lock));
+    let report = Report::sign(&story.script.epoch, operator(THIEF).1.key, operator(2).0);
+    story.script.insist(0, Request::Report(report.into())).unwrap();
+    let last = story.prepare_edit(0, revoke_thief);
+    story.script.world.sleep(5000);
+    (loot, last)
+}
+
+#[test]
+fn a_shard_that_goes_back_to_before_the_last_approval_of_a_revocation_still_holds() {
+    let mut story = Story::new(9, 10_000_000);
+    let (_, last) = all_but_revoked(&mut story);
+    let script = &mut story.script;
+    let shard = script.replicas(0);
+    let copies =
+        Vec::from_iter(shard.iter().map(|node| script.world.machine(*node).disk.snapshot()));
+    script.insist(0, last).unwrap();
+    script.cut_power(&shard);
+    shard.iter().zip(&copies).for_each(|(node, it)| script.world.machine(*node).disk.restore(it));
+    script.start(&shard);
+    script.world.sleep(30_000);
+    assert_eq!(script.view(shard[0]).revocation, Some(reply::Revocation::Unfinished));
+}
+
+#[test]
+fn no_answer_shows_a_hold_that_the_fleet_has_not_witnessed() {
+    let mut story = Story::new(9, 10_000_000);
+    let (loot, last) = all_but_revoked(&mut story);
+    let shard = story.script.replicas(0);
+    story.script.cut_power(&story.script.others(&shard));
+    for request in [last, loot.read()] {
+        let answer = story.script.world.call(shard[0], request);
+        assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_hold_outlasts_the_safeguards_and_then_the_shards_disks() {
+    let mut story = Story::new(9, 10_000_000);
+    let lock = Safeguards { rotation_delay_ms: 20_000, veto_threshold: 2, recovery: None };
+    story.rotate(0, |it| it.safeguards = Some(lock));
+    let rival = story.prepare_edit(0, |it| it.safeguards = None);
+    let revocation = story.prepare_edit(0, revoke_thief);
+    let script = &mut story.script;
+    for last in [rival, revocation] {
+        script.insist(0, last).unwrap();
+        script.world.sleep(15_000);
+    }
+    assert_eq!(script.view(0).epoch.config().safeguards, None);
+    let shard = script.replicas(0);
+    script.cut_power(&shard);
+    shard.iter().for_each(|node| script.world.machine(*node).disk.wipe());
+    script.start(&shard);
+    script.world.sleep(30_000);
+    assert_eq!(script.view(shard[0]).revocation, Some(reply::Revocation::Unfinished));
+}
+
+#[test]
+fn every_answer_holds_once_a_reported_key_is_removed_and_until_it_is_revoked_or_pardoned() {
+    for is_stolen in [true, false] {
+        let mut story = Story::new(3, 1000);
+        story.rotate(0, |it| it.revoke(operator(9).1.key));
+        let loot = story.decide(THIEF, THIEF);
+        let report = Report::sign(&story.script.epoch, operator(THIEF).1.key, operator(2).0);
+        story.script.insist(0, Request::Report(report.into())).unwrap();
+        story.expect(&loot, Clear);
+        story.rotate(0, remove_thief);
+        story.revocation = Some(reply::Revocation::Unfinished);
+        story.expect(&loot, Frozen);
+        story.rotate(0, |_| {});
+        story.expect(&loot, Frozen);
+        let last = match is_stolen {
+            true => story.prepare_edit(0, revoke_thief),
+            false => story.prepare_pardon(operator(THIEF).1.key.into()),
+        };
+        story.script.execute(0, last);
+        story.revocation = None;
+        story.expect(&loot, if is_stolen { Revoked } else { Clear });
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@
 
 **Fix.** From level 7 a shard knows when a revocation is *unfinished*: a proposal that has to wait would revoke a key, and has the old epoch's quorum. Every clearance is then at least `frozen`, and a read of the committee says `revocation: unfinished`. The client core, the executor and `decision wait` already made that read before each payment, so there is no new request.
 
-A veto ends the hold. Any other ending keeps it until the keys are revoked or pardoned, which also closes the wrong payment in [T4](t4-restart-cancels-a-revocation.md).
+Any ending but its execution keeps the hold until the keys are revoked or pardoned, which also closes the wrong payment in [T4](t4-restart-cancels-a-revocation.md).
 While a shard is down, the witnesses answer for it. They say `unknown` for a committee that has ever had a report, and payers then wait. After a salvage, each implied report in a committee with safeguards counts as unfinished.
 
 | Option | Why not |
@@ -25,8 +25,13 @@ While a shard is down, the witnesses answer for it. They say `unknown` for a com
 **A second case.** A model tester had the guardians report the key too, and then wiped the shard, after which the thief was paid. The salvage held only for implied reports, and a signed one takes the place of its reporter's implied one.
 It now holds for any report that stands, if the committee has safeguards. So after a salvage one lone report stops payments until a rotation settles it, and the simulator's checker allows just that.
 
-**Still open.** A revocation that was cut short before level 7 holds nothing afterwards, which the same tester showed with an upgrade and with a restore. Doubting every standing report at `finish-upgrade` would cure that, and has not been tried.
+**A third case.** A revocation that was cut short before level 7 held nothing afterwards, which the same tester showed with an upgrade and with a restore. A log's first entry of level 7 now holds for every report that stands, and so does a salvage, [with or without safeguards](m69-a-shards-loss-lifted-a-hold.md).
+It costs a pardon in each committee that has a stray report at `finish-upgrade`.
 
-**Left.** A thief who can veto, or can rotate and so pardon himself, ends the hold. He sends the same signed requests as honest members who resist hostile guardians. Offline verifiers see no such hold. A salvage forgets it if the committee has dropped its safeguards since.
+**A fourth case.** At first a veto ended the hold, as the members' word that the keys were not stolen. But a thief's keys can veto too, and a sole voter's always can. A veto is now one more way to be cut short, so that exception is gone. Members who veto a hostile revocation must pardon its keys before they are paid again.
 
-**Tests.** Three in [`unmarked.rs`](../../../crates/quorate/tests/users/executor/unmarked.rs), of which the second is the case that was expected to fail. Two in the simulator's [`clearance.rs`](../../../crates/sim/tests/clearance.rs) cover each kind of answer, power cuts and a lost shard.
+**Still open.** A thief who has the rotation quorum pardons himself. He sends the same signed requests as honest members who resist hostile guardians. To refuse both would let guardians stop a committee for good, and he could as well seat new keys and approve with those. `unfinished::a_thief_who_has_the_rotation_quorum_cannot_pardon_himself` is expected to fail.
+
+**Left.** Offline verifiers see no such hold. A revocation that ended before 0.8.0 left no report, so it only bars a thaw.
+
+**Tests.** Three in [`unmarked.rs`](../../../crates/quorate/tests/users/executor/unmarked.rs), of which the second is the case that was expected to fail. Two in the simulator's [`clearance.rs`](../../../crates/sim/tests/clearance.rs) cover each kind of answer, power cuts and a lost shard, and a third the upgrade.

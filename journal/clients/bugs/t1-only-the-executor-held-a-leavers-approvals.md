@@ -15,3 +15,20 @@
 **Left.** The service's own `clearance` goes by two epochs, and says `clear`. No payer holds for a key that left before the freeze, or in a committee that has revoked another key. Such a rotation is signed exactly as a routine one is.
 
 **Test.** `every_payer_holds_the_approvals_of_a_key_that_left_in_a_freeze` in [`unmarked.rs`](../../../crates/quorate/tests/users/executor/unmarked.rs). It extends the case that was expected to fail.
+
+## A reported key that was removed
+
+One report is often too few to freeze. If the members then removed that key without revoking it, the service and every payer called its approvals clear.
+
+From level 7 such a rotation leaves the key's revocation [unfinished](m32-a-thief-was-paid-while-his-revocation-waited.md). So the service holds the committee's approvals until it revokes or pardons that key, whatever it has revoked before, and for a client of one's own too.
+
+| Option | Why not |
+|---|---|
+| Refuse that rotation | A removal must always get through |
+| Hold for any report of a key without a seat | One stolen key could stop all payments by itself |
+
+**Cost.** A thief can report every member, and the next routine removal then stops payments until a pardon.
+
+**Left.** If nobody has reported a key as it leaves, the service has only the members' signed word that it is routine. It says `clear`, and the payers' rule above is all that holds. We did not move that rule into the service: each routine removal in a freeze would have to imply a report, and bar the thaw.
+
+**Test.** `every_answer_holds_once_a_reported_key_is_removed_and_until_it_is_revoked_or_pardoned`, in the simulator's `clearance.rs`. It also showed that a certificate lacked the mark of an unfinished revocation, though the feed kept its proof back.

@@ -26,3 +26,10 @@ Its first version made each proposal and its consents in turn, and the limit on 
 `revoking::thieves` draws 16 more on a real node. The stolen key is a voter's, a heavier voter's, an opener's or a guardian's. The members run the guide's commands, and the executor must pay their one decision and nothing else. The thief acts between their commands, and not during one.
 
 The checker no longer expects a report from an added key's consent. A record does not show the level, so it does not forbid one either.
+
+## A shard's loss in the middle of a partial pardon
+
+A model found this by reading. The ledger had the pardon's epoch first, and then the reports that it left out. The witnesses may hold any prefix, so a salvage could find the pardon alone, and forget acknowledged reports.
+
+Those reports now come first, under the number of the pardon that follows. If only they are witnessed, they are read beside their originals. They may then stand again after a later pardon of that number and a second salvage, which costs one more pardon.
+`thieves::no_prefix_of_the_ledger_has_a_partial_pardon_without_the_reports_that_it_leaves` checks the order. No test loses a shard at that moment.

@@ -45,4 +45,4 @@ A refusal is final only if nothing can lift it while its epoch is live. Reports,
 `finality` had missed them because it drew no full pardon and no upgrade. It now draws full pardons, but even so it did not find the first row, which needs 999 reported keys.
 `thieves::a_full_pardon_that_is_refused_for_good_stays_so_after_a_report_and_after_an_upgrade` and `returners::that_refusal_is_not_final_while_a_leader_of_the_last_release_would_take_a_copy` both failed before.
 
-**Left.** A leader that still runs 0.8.0 says `reported` to such a pardon. A copy that is delayed until the whole upgrade is over, and is still in time, is then taken.
+**The rest of the second row.** A leader that still runs 0.8.0 says `reported` to such a pardon, and a copy that was delayed past the upgrade was taken. Now no pardon may leave reports out under an epoch that was live before level 7. That costs one `--drill`, which makes every earlier proposal stale. The same test checks it.

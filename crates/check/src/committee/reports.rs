@@ -20,8 +20,8 @@ pub(super) struct Reports {
     signed: BTreeSet<Report>,
     /// By a proposal or an approval that was sent.
     implied: BTreeSet<Report>,
-    /// The keys whose revocation may have begun to wait.
-    awaited: BTreeSet<Key>,
+    /// The keys whose revocation may have begun to wait, each with the epoch that it would have replaced.
+    awaited: BTreeSet<(Key, u64)>,
     /// When each was first shown to stand, and the earliest epoch under which it was.
     standing: BTreeMap<Report, (Micros, u64)>,
     /// The epochs that reports were seen to make.
@@ -37,6 +37,18 @@ impl Epoch {
     /// Whether `report` names its last pardon.
     fn is_named_by(&self, report: &Report) -> bool {
         *report == self.report(report.reporter, report.stolen)
+    }
+
+    /// Whether `key` is a member, may open, and may vote on a decision.
+    fn powers_of(&self, key: Key) -> [bool; 3] {
+        let mut clauses = self.rules.iter().flat_map(|it| &it.clauses);
+        self.members.iter().find(|it| it.key == key).map_or([false; 3], |it| {
+            let decides = match self.rules.is_empty() {
+                true => it.weight > 0,
+                false => clauses.any(|it| it.keys.contains(&key)),
+            };
+            [true, it.may_open, decides]
+        })
     }
 
     fn pardoned(&self) -> &[Key] {
@@ -117,19 +129,78 @@ impl Committee {
     pub(super) fn note_backer(&mut self, item: ItemId, key: Key) {
         let proposal = self.proposals.get(&item);
         self.reports.implied.extend(proposal.into_iter().flat_map(|it| it.implies(key)));
-        self.reports.awaited.extend(proposal.iter().flat_map(|it| it.may_have_waited_to_revoke()));
+        if let Some(it) = proposal {
+            self.reports
+                .awaited
+                .extend(it.may_have_waited_to_revoke().map(|key| (key, it.named_number())));
+        }
     }
 
-    /// Whether a revocation may be unfinished under `live`. After a loss, any that was proposed may,
-    /// and under safeguards a signed report may hide one.
+    /// Those whose revocation may have waited, and that no epoch up to `live` has since revoked or pardoned.
+    fn unsettled_keys(&self, live: &Epoch) -> impl Iterator<Item = Key> {
+        let is_left = |&&(key, named): &&(Key, u64)| {
+            let pardons = |it: &Epoch| it.number > named && it.pardoned().contains(&key);
+            let earlier = std::iter::successors(self.parent_of(live), |it| self.parent_of(it));
+            named <= live.number
+                && !live.has_revoked(key)
+                && !pardons(live)
+                && !earlier.take_while(|it| it.number > named).any(|it| pardons(&it))
+        };
+        self.reports.awaited.iter().filter(is_left).map(|(key, _)| *key)
+    }
+
+    /// Whether a revocation may be unfinished under `live`. After a loss or an upgrade, any report may hide one.
     pub(super) fn may_be_revoking(&self, live: &Epoch, moment: &Moment) -> bool {
-        let Reports { signed, implied, awaited, .. } = &self.reports;
-        let is_left = |it: &&Report| live.is_named_by(it) && !live.has_revoked(it.stolen);
-        let has_lost = moment.upset_since(Upset::Loss, 0);
-        implied.iter().filter(is_left).any(|it| awaited.contains(&it.stolen) || has_lost)
-            || has_lost
-                && signed.iter().any(|it| is_left(&it))
-                && (live.safeguards.is_some() || self.chain.has_had_safeguards())
+        let Reports { signed, implied, .. } = &self.reports;
+        let is_left =
+            |it: &&Report| !live.has_revoked(it.stolen) && self.may_outlast_pardons(live, it);
+        self.unsettled_keys(live).next().is_some()
+            || signed
+                .iter()
+                .chain(implied)
+                .filter(is_left)
+                .any(|it| self.may_hold(live, it, moment))
+    }
+
+    /// Whether `report` may hold the approvals though no quorum was seen to accuse its key.
+    fn may_hold(&self, live: &Epoch, report: &Report, moment: &Moment) -> bool {
+        moment.upset_since(Upset::Loss, 0)
+            || moment.header.first_level < 7 && moment.may_have_risen
+            || self.has_demoted(live, report)
+    }
+
+    /// Whether it names the last pardon, or each pardon since has had its reporter revoked and left its key out.
+    fn may_outlast_pardons(&self, live: &Epoch, report: &Report) -> bool {
+        let spares = |it: &Epoch| {
+            it.pardoned().is_empty()
+                || it.has_revoked(report.reporter) && !it.pardoned().contains(&report.stolen)
+        };
+        let earlier = std::iter::successors(self.parent_of(live), |it| self.parent_of(it));
+        live.is_named_by(report)
+            || live.has_revoked(report.reporter)
+                && spares(live)
+                && earlier.take_while(|it| it.number > report.since).all(|it| spares(&it))
+    }
+
+    fn may_be_carried(&self, live: &Epoch, listed: &Report, moment: &Moment) -> bool {
+        self.reports.signed.iter().chain(&self.reports.implied).any(|it| {
+            (it.reporter, it.stolen) == (listed.reporter, listed.stolen)
+                && it.since < listed.since
+                && self.may_outlast_pardons(live, it)
+                && (self.may_hold(live, it, moment)
+                    || self.unsettled_keys(live).any(|key| key == it.stolen))
+        })
+    }
+
+    /// Whether a rotation since the pardon that `report` names has taken a power from its key.
+    fn has_demoted(&self, live: &Epoch, report: &Report) -> bool {
+        let epochs = std::iter::successors(self.parent_of(live), |it| self.parent_of(it));
+        let mut after = live.powers_of(report.stolen);
+        epochs.take_while(|it| it.number >= report.since).any(|parent| {
+            let before = parent.powers_of(report.stolen);
+            std::iter::zip(before, std::mem::replace(&mut after, before))
+                .any(|(had, has)| had && !has)
+        })
     }
 
     /// The freeze that the reports sent so far may have made of `parent`. Its hash is unknown.
@@ -241,7 +312,13 @@ impl Committee {
         let Reports { signed, implied, standing, .. } = &self.reports;
         for (report, is_signed) in listed {
             let was_sent = if *is_signed { signed } else { implied }.contains(report);
-            require!(was_sent || !moment.header.is_whole, Justification, "nobody sent {report:x?}");
+            // A pardon that revokes its reporter carries it on, if its key is held.
+            let is_carried = || !is_signed && self.may_be_carried(live, report, moment);
+            require!(
+                was_sent || is_carried() || !moment.header.is_whole,
+                Justification,
+                "nobody sent {report:x?}"
+            );
             let is_settled = live.revoked.contains(&report.stolen)
                 || moment.is_at_level_6() && live.revokes_either(report);
             require!(!is_settled, Justification, "{report:x?} is settled");

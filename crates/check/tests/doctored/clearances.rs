@@ -44,3 +44,55 @@ fn a_request_that_left_before_the_revocation_was_reported_may_have_either() {
         shown(&story, story.now - 1, Some(clearance)).passes();
     }
 }
+
+#[track_caller]
+fn has_only(story: &Story, right: Clearance) {
+    for clearance in [Clear, Frozen] {
+        let story = shown(story, story.now + 1, Some(clearance));
+        let checked = story.check(Header { first_level: 7, ..header() });
+        assert_eq!(
+            quorate_check::judge(vec![checked], 0).violations == 0,
+            clearance == right,
+            "{clearance:?}"
+        );
+    }
+}
+
+fn approved_under(first: &Epoch) -> Story {
+    let mut story = Story::founded(first);
+    story.open("", 2, terms(THIEF), opened(first, Outcome::Open, 0));
+    story.vote("", 2, approve(THIEF), voted(first, Outcome::Approved, 1));
+    story
+}
+
+#[test]
+fn a_revocation_holds_from_its_old_quorum_on_and_a_veto_does_not_end_that() {
+    let safeguards = Safeguards {
+        rotation_delay: 0,
+        veto_threshold: 1,
+        guardians: [8].into(),
+        recovery_threshold: 1,
+        recovery_delay: 200 * SECOND,
+    };
+    let first = Epoch { safeguards: Some(safeguards.into()), ..epoch(1, &[1, 2, THIEF], 1, 2) };
+    let next = Epoch { revoked: vec![THIEF], ..epoch(2, &[1, 2], 1, 2) };
+    let veto = Vote { cast: (THIEF, Choice::Veto), epoch: None };
+    let with = |outcome, votes: &[Vote]| {
+        let votes = votes.iter().map(|it| it.cast).collect();
+        Answer::Proposal { next: next.hash, outcome, tally: None, votes }
+    };
+    let mut story = approved_under(&first);
+    has_only(story.propose("", 5, 8, &next, with(Outcome::Open, &[])), Clear);
+    has_only(story.vote("", 5, approve(8), with(Outcome::Open, &[approve(8)])), Frozen);
+    has_only(story.vote("", 5, veto, with(Outcome::Vetoed, &[approve(8), veto])), Frozen);
+}
+
+#[test]
+fn a_lone_report_excuses_a_hold_only_once_its_key_is_removed() {
+    let mut story = approved_under(&epoch(1, &[1, 2, THIEF], 1, 2));
+    let report = Report { since: 1, pardon: None, reporter: 1, stolen: THIEF };
+    has_only(story.add(Fact::Reporting(report)), Clear);
+    has_only(story.clone().rotate(5, &epoch(2, &[1, THIEF], 1, 2), &[1, THIEF]), Clear);
+    story.rotate(5, &epoch(2, &[1, 2], 1, 2), &[1, 2]);
+    shown(&story, story.now + 1, Some(Frozen)).passes();
+}

@@ -23,7 +23,7 @@ pub struct CommitteeView {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Revocation {
-    /// It was approved, and waits out a delay or was cut short in it. It holds approvals as a freeze does.
+    /// It waits out a delay or was cut short in it, or a reported key was removed without one. It holds approvals as a freeze does.
     Unfinished,
     /// There may be one. Only the shard can tell, and this answer is from the rest of the fleet.
     Unknown,

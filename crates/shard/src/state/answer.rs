@@ -221,7 +221,7 @@ impl ShardState {
             slot,
             live: self.live_in(slot).clone(),
             is_revoking: self.is_revoking(slot),
-            clearance_position: self.committee(slot).live().clearance_position,
+            clearance_position: self.clearance_position(slot),
             recall,
             cuts: self.saved.v7.abandoned.cuts.clone(),
             search,

@@ -140,8 +140,17 @@ impl ShardState {
     /// the thaw. The committee is then frozen, as far as anyone was ever told.
     pub(super) fn gate_of_clearance(&self, decision: &Decision) -> u64 {
         match decision.outcome {
-            Outcome::Approved => self.committee(decision.slot).live().clearance_position,
+            Outcome::Approved => self.clearance_position(decision.slot),
             _ => 0,
+        }
+    }
+
+    /// That of any approval of a committee. A hold that no epoch shows lasts only if its reports do.
+    pub(super) fn clearance_position(&self, slot: Slot) -> u64 {
+        let live = self.committee(slot).live();
+        match self.is_revoking(slot) {
+            true => live.clearance_position.max(self.gate_of_reports(live.epoch.committee())),
+            false => live.clearance_position,
         }
     }
 

@@ -65,6 +65,7 @@ impl ShardState {
         let Approved { proposal, approvals } = approved;
         let serial = earlier.unwrap_or_else(|| self.open_proposal(slot, proposal, true));
         let state = self.proposal_mut(serial);
+        let was_revoking = state.waits_to_revoke();
         let succession = Succession::of(&state.parent, &state.proposal.body);
         let before = state.votes.envelope_bytes;
         state.votes.count_checked(succession, &approvals);
@@ -78,5 +79,6 @@ impl ShardState {
         for by in backers {
             self.imply(slot, by, &suspects);
         }
+        self.witness_if_revoking(serial, was_revoking);
     }
 }

@@ -381,12 +381,12 @@ impl Lookup {
         decision.check_seats(&captured).map_err(|why| links.archive.unreadable(why))?;
         if let Request::Certificate { times, .. } = *request {
             let certificate = Box::new(decision.certificate(&captured, times, links.archive)?);
-            return Ok(
-                match certificate.clearance(&self.live).filter(|it| it.is_fenced(&self.live)) {
-                    Some(clearance) => Reply::HeldCertificate { certificate, clearance },
-                    None => Reply::Certificate(certificate),
-                },
-            );
+            let clearance =
+                certificate.clearance(&self.live).map(|it| it.held_if(self.is_revoking));
+            return Ok(match clearance.filter(|it| it.is_fenced(&self.live)) {
+                Some(clearance) => Reply::HeldCertificate { certificate, clearance },
+                None => Reply::Certificate(certificate),
+            });
         }
         Ok(about_decision(request, decision, &captured, self.present())?.expect("it has ended"))
     }

@@ -262,14 +262,52 @@ impl ShardState {
                 keys.sort();
                 return Err(Refusal::Reported { keys });
             }
-            // Level 7 would take a delayed copy, so this refusal must not be a final one.
-            if !keys.is_empty() && !self.saved.has_v7_entry {
-                let whose =
-                    "this pardon, which may leave out no report until the upgrade is complete";
+            // Under such an epoch a leader of 0.8.0 may have refused it for good.
+            if !keys.is_empty() && self.was_live_before_level_7(live) {
+                let whose = "this pardon, which may leave out no report until the committee has \
+                    rotated after `finish-upgrade`; `rotation propose --drill` will do";
                 return Err(Refusal::limit("pardoned_keys", MAX_PARDONED as u64, whose));
             }
         }
         proposal.check_carried(live).map_err(Refusal::invalid)
+    }
+
+    /// A salvage forgets this, but no request outlives that.
+    fn was_live_before_level_7(&self, live: &Epoch) -> bool {
+        let position = |slot| self.committee(slot).live().ledger_position;
+        let is_old = |slot| position(slot) <= self.saved.v7.ledger_length_before;
+        !self.saved.has_v7_entry || self.slot_of(live.committee()).is_ok_and(is_old)
+    }
+
+    /// The reports that outlast the pardon of `next`, since it is partial or their keys are held.
+    fn left_out_by(&self, slot: Slot, next: &Epoch, parent: &Epoch) -> Vec<Filing> {
+        if !self.saved.has_v7_entry || next.pardoned().is_none() {
+            return Vec::new();
+        }
+        let (committee, since, settlement) =
+            (next.committee(), next.reports_since(), next.settlement());
+        let (is_partial, held) = (next.pardons_in_part(parent), self.held_past(slot, next));
+        let stands = |it: &StandingReport| {
+            held.contains(&it.key) || is_partial && !settlement.ends(it, parent)
+        };
+        let left_out = self.docket(committee).standing().filter(stands);
+        // Their signatures name an earlier pardon.
+        let anew = |StandingReport { key, reporter, .. }| Filing {
+            committee,
+            since,
+            stolen: key,
+            reporter,
+            signature: None,
+        };
+        left_out.map(anew).collect()
+    }
+
+    /// Must come before `next` enters the ledger. A salvage reads no report that names an earlier pardon
+    /// than the live epoch's, and the witnesses may have any prefix of what one entry records.
+    pub(super) fn carry_reports_past(&mut self, slot: Slot, next: &Epoch, parent: &Epoch) {
+        for filing in self.left_out_by(slot, next, parent) {
+            self.saved.ledger.append(Record::Report(filing.into()));
+        }
     }
 
     /// Must follow the activation of `link`. One that is proved may show reports that the backup lacked.
@@ -279,7 +317,7 @@ impl ShardState {
         if self.count_reports(live.committee()) > 0 {
             self.end_reports(slot, live, parent);
         }
-        self.hold_while_reported(live.committee(), Vec::new());
+        self.hold_for_reported_leavers(live, parent);
         for (by, stolen) in implied_by(link, parent, self.backing()) {
             self.imply(slot, by, &[stolen]);
         }
@@ -299,14 +337,13 @@ impl ShardState {
             // A thaw has covered what stood as it was proposed. The rest is by those whom it revokes.
             false => live.pardoned().is_none() && !settlement.settles(&it.key, &it.reporter),
         };
-        let mut left_out = Vec::new();
-        if is_v7 && live.pardons_in_part(parent) {
-            let standing = self.docket(live.committee()).standing();
-            left_out.extend(standing.filter(|it| !settlement.ends(it, parent)));
-        }
-        self.edit_docket(slot, |docket| docket.retain(stands));
-        // Their signatures name an earlier pardon, and a salvage reads back only as far as this one.
-        left_out.into_iter().for_each(|it| self.record_report(slot, it.reporter, it.key, None));
+        let (left_out, position) =
+            (self.left_out_by(slot, live, parent), self.saved.ledger.head().length);
+        let held = self.held_past(slot, live);
+        self.edit_docket(slot, |docket| {
+            docket.retain(|it| stands(it) || live.pardoned().is_none() && held.contains(&it.key));
+            left_out.iter().for_each(|filing| docket.add(filing, position));
+        });
     }
 
     /// A frozen committee gets no further epoch by reports, so a thief cannot keep making its thaw stale.

@@ -25,3 +25,4 @@ mod shares;
 mod tails;
 mod thieves;
 mod time_locks;
+mod unfinished;

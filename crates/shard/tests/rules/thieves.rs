@@ -76,11 +76,17 @@ fn with_stuffed_docket() -> Shard {
     shard
 }
 
+fn drill(shard: &mut Shard) {
+    let same = shard.live().config().clone();
+    shard.rotate(same);
+}
+
 #[test]
 fn a_full_pardon_that_is_refused_for_good_stays_so_after_a_report_and_after_an_upgrade() {
     for (format, last) in [(FORMAT, public('x')), (6, strangers(139)[0])] {
         let mut shard = with_stuffed_docket();
         shard.format = format;
+        drill(&mut shard);
         let (live, generation_id) = (shard.live(), shard.generation_id());
         let terms = Terms { generation_id, ..shard.terms() };
         let keys = (0..).flat_map(strangers).take(MAX_PARDONED - 1).chain([last]);
@@ -91,7 +97,12 @@ fn a_full_pardon_that_is_refused_for_good_stays_so_after_a_report_and_after_an_u
         let refusal = shard.run(request.clone()).err().filter(|it| !it.can_clear(&request));
         shard.format = FORMAT;
         report(&mut shard, "a", 'x');
-        assert_eq!(shard.run(request).map(|it| outcome_of(&it)), Ok(Outcome::Executed));
+        let again = shard.run(request).map(|it| outcome_of(&it));
+        match format {
+            // A leader of 0.8.0 would have refused it for good.
+            6 => assert!(again.unwrap_err().to_string().contains("--drill")),
+            _ => assert_eq!(again, Ok(Outcome::Executed)),
+        }
         assert!(refusal.is_none(), "level {format} had refused it for good");
     }
 }
@@ -100,6 +111,7 @@ fn a_full_pardon_that_is_refused_for_good_stays_so_after_a_report_and_after_an_u
 fn more_keys_than_one_pardon_holds_are_pardoned_in_turn() {
     let mut shard = with_stuffed_docket();
     shard.format = FORMAT;
+    drill(&mut shard);
     report(&mut shard, "a", 'd');
     let (thawed, still) = (config("abcd", 3), frozen(config("abcd", 3)));
     for left in [2241, 1241] {
@@ -125,6 +137,30 @@ fn more_keys_than_one_pardon_holds_are_pardoned_in_turn() {
     assert_eq!(shard.approve(&thaw, "abc"), Outcome::Executed);
     assert!(standing(&mut shard).keys.is_empty());
     verifies(&mut shard);
+}
+
+#[test]
+fn no_prefix_of_the_ledger_has_a_partial_pardon_without_the_reports_that_it_leaves() {
+    let mut shard = with_stuffed_docket();
+    shard.format = FORMAT;
+    drill(&mut shard);
+    let all = Vec::from_iter(standing(&mut shard).keys.iter().map(|it| it.key));
+    let (pardoned, left) = all.split_at(MAX_PARDONED);
+    let item = pardon(&mut shard, pardoned.to_vec(), frozen(config("abcd", 3))).unwrap();
+    shard.approve(&item, "ab");
+    let before = shard.state.ledger().head().length;
+    shard.log(shard.draft([item.vote('c', Choice::Approve)].iter()));
+    let records = Vec::from_iter(shard.state.ledger().records_after(before));
+    let link = records.iter().position(|it| matches!(it, ledger::Record::Link(_))).unwrap();
+    // A salvage reads only those that name the live epoch's pardon.
+    let salvaged = records[..link].iter().filter_map(|it| match it {
+        ledger::Record::Report(it) if it.since > item.epoch.number() => Some(it.stolen),
+        _ => None,
+    });
+    assert!(
+        BTreeSet::from_iter(salvaged).iter().eq(left),
+        "a shard that is lost there loses reports"
+    );
 }
 
 #[test]
@@ -279,6 +315,7 @@ fn whatever_a_thief_sends_the_others_revoke_him_and_thaw_and_nothing_of_his_is_c
         }
         let live = shard.live();
         assert!(!live.config().frozen && live.has_revoked(&public('m')), "seed {seed}");
+        assert_eq!(revocation(&mut shard), None, "seed {seed}");
         for payment in &thief.payments {
             assert_eq!(shard.tally(payment).clearance, Some(Clearance::Revoked), "seed {seed}");
         }

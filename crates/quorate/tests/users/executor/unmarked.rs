@@ -49,7 +49,13 @@ fn a_thief_is_not_paid_while_the_recovery_that_revokes_his_keys_waits() {
     desk.expect_clearance(&id, Clearance::Frozen);
     desk.exits(0, "quorate decision list treasury --all", "HELD");
 
-    desk.json(&format!("quorate rotation veto treasury {recovery} -k alice.key -k bob.key"));
+    desk.json(&format!("quorate rotation veto treasury {recovery} -k carol.key -k bob.key"));
+    assert_eq!(
+        desk.execute(HELD, "", "pardon each reported key"),
+        NOTHING,
+        "the thief's veto pays him"
+    );
+    desk.rotate("--pardon carol.pub");
     desk.expect_clearance(&id, Clearance::Clear);
     assert_eq!(desk.execute(0, "", ""), ["loot"]);
 }

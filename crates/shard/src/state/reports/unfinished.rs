@@ -1,21 +1,24 @@
 //! Revocations that have been approved, and have yet to take effect.
 //!
 //! Say that guardians approve a recovery which revokes two stolen keys, and it waits for 30 days. No epoch
-//! marks those keys meanwhile, so all of the committee's approvals are held as in a freeze. A power cut or
-//! a rival can end the proposal, and that says nothing about the keys. So the hold then lasts for as long
-//! as the reports that its signers have implied.
+//! marks those keys meanwhile, so all of the committee's approvals are held as in a freeze. A power cut, a
+//! rival or the thief's own veto can end the proposal, and that says nothing about the keys. So the hold
+//! then lasts until its keys are revoked or pardoned, and so do the reports that its signers have implied.
+//!
+//! To remove a reported key and not to mark it leaves its revocation unfinished too.
 
+use super::docket::Docket;
 use crate::state::{ProposalState, Serial, ShardState, Slot};
 use quorate_protocol::reply::{Outcome, Revocation};
-use quorate_protocol::{Clearance, Name, Suspect};
+use quorate_protocol::{Clearance, Epoch, Member, Name, Suspect};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The keys whose revocation was cut short as it waited. Each is in its committee's docket, and no set is empty.
+/// The keys whose revocation was cut short, or may have been. Each is in its committee's docket, and no set is empty.
 pub(in crate::state) type CutShort = BTreeMap<Name, BTreeSet<Suspect>>;
 
 impl ProposalState {
     /// The old epoch's quorum is enough, since the new members may be slow to agree.
-    fn waits_to_revoke(&self) -> bool {
+    pub(in crate::state) fn waits_to_revoke(&self) -> bool {
         let (old, new, tally) = (&self.parent, self.next(), self.votes.tally);
         self.outcome == Outcome::Open
             && self.delay_ms.is_some()
@@ -45,21 +48,67 @@ impl ShardState {
                 || cut_short.contains_key(&self.live_in(slot).committee()))
     }
 
-    /// As an open proposal ends. A veto is the members' word that its keys are not stolen.
+    /// As an open proposal ends.
     pub(in crate::state) fn note_if_cut_short(&mut self, serial: Serial, outcome: Outcome) {
         let proposal = &self.saved.proposals[&serial];
-        if !matches!(outcome, Outcome::Executed | Outcome::Vetoed) && proposal.waits_to_revoke() {
-            self.hold_while_reported(proposal.parent.committee(), proposal.suspects());
+        if self.saved.has_v7_entry && outcome != Outcome::Executed && proposal.waits_to_revoke() {
+            let (slot, proposer) = (proposal.slot, proposal.proposal.body.proposer);
+            let (live, mut keys) = (self.live_in(slot).clone(), proposal.suspects());
+            let settlement =
+                if live == proposal.parent { live.revocations() } else { live.settlement() };
+            let reported =
+                BTreeSet::from_iter(self.docket(live.committee()).all().map(|(_, key)| key));
+            // Its signers' limits have left no place for a report of that key.
+            if keys.iter().any(|it| !reported.contains(it) && !settlement.covers(it)) {
+                self.record_report(slot, proposer, Suspect::LOST, None);
+                keys.push(Suspect::LOST);
+            }
+            self.hold_while_reported(live.committee(), keys);
         }
     }
 
-    /// After a salvage. The ledger does not show whether a revocation came to wait, and a signed report
-    /// hides the one that its reporter's approval has implied.
-    pub(super) fn doubt_revocations(&mut self, slot: Slot) {
-        let live = self.live_in(slot);
-        let standing = self.docket(live.committee()).standing();
-        let suspects = standing.map(|it| it.key).filter(|_| live.config().safeguards.is_some());
-        self.hold_while_reported(live.committee(), suspects.collect());
+    /// The keys whose revocation is unfinished, and that `next` neither revokes nor pardons. A quorum has
+    /// accused them, so their reports do not end with their reporters.
+    pub(super) fn held_past(&self, slot: Slot, next: &Epoch) -> BTreeSet<Suspect> {
+        let rivals = self.committee(slot).rivals.iter().map(|serial| &self.saved.proposals[serial]);
+        let awaited = rivals.filter(|it| it.waits_to_revoke()).flat_map(|it| it.suspects());
+        let cut_short = self.saved.v7.cut_short.get(&next.committee()).into_iter().flatten();
+        let (all, settlement) = (awaited.chain(cut_short.copied()), next.settlement());
+        all.filter(|it| self.saved.has_v7_entry && !settlement.covers(it)).collect()
+    }
+
+    /// Must follow the approvals that may have begun a hold, once they have implied their reports.
+    ///
+    /// Those reports need not be new. Without this: four approve, the shard's disks are copied, a fifth
+    /// completes the quorum, and the copies are put back. That looks like a power cut, and nothing is held.
+    pub(in crate::state) fn witness_if_revoking(&mut self, serial: Serial, was_revoking: bool) {
+        let proposal = &self.saved.proposals[&serial];
+        if self.saved.has_v7_entry && !was_revoking && proposal.waits_to_revoke() {
+            let (slot, any) =
+                (proposal.slot, self.docket(proposal.parent.committee()).all().next());
+            any.into_iter().for_each(|(by, key)| self.record_report(slot, by, key, None));
+        }
+    }
+
+    /// Must follow the settling of reports by `live`.
+    pub(super) fn hold_for_reported_leavers(&mut self, live: &Epoch, parent: &Epoch) {
+        let loses_power = |old: &&Member| {
+            parent.decides(&old.key) && !live.decides(&old.key)
+                || live.member(&old.key).is_none_or(|new| old.may_open && !new.may_open)
+        };
+        let leavers = parent.members().iter().filter(loses_power).map(|it| it.key.into());
+        self.hold_while_reported(live.committee(), leavers.collect());
+    }
+
+    /// After a salvage, and as level 7 begins. Neither the ledger nor an earlier checkpoint shows whether
+    /// a revocation came to wait. A signed report hides the one that its reporter's approval has implied,
+    /// and the committee may have dropped its safeguards since.
+    pub(in crate::state) fn doubt_revocations(&mut self) {
+        if self.saved.has_v7_entry {
+            let dockets = self.saved.v6.reporting.dockets.iter();
+            let keys = |docket: &Docket| docket.standing().map(|it| it.key).collect();
+            self.saved.v7.cut_short = dockets.map(|(name, docket)| (*name, keys(docket))).collect();
+        }
     }
 
     /// Adds `more`, and drops each key that is not reported.

@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 pub(in crate::state) struct Added {
     /// Since the last adoption, an election has found that most voters had lost their logs.
     pub has_lost_logs: bool,
+    /// The ledger's length at the log's first entry of this version.
+    pub ledger_length_before: u64,
     pub cut_short: crate::state::reports::CutShort,
     pub abandoned: crate::state::abandoned::Abandoned,
     /// While proving is open, how soon the last proved link of each committee can have run.

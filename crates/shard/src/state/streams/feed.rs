@@ -190,7 +190,7 @@ impl ShardState {
 
     /// The ledger position that the clearances of a page from `source` may reveal.
     fn gate_of_clearances(&self, source: &Source) -> u64 {
-        let of_any = |slot: Slot| self.committee(slot).live().clearance_position;
+        let of_any = |slot: Slot| self.clearance_position(slot);
         match source {
             Source::Memory(chosen) => {
                 chosen.iter().map(|it| self.gate_of_clearance(&it.decision)).max()

@@ -1,0 +1,78 @@
+//! Only its revocation or its pardon ends the hold for a key that a quorum has accused.
+
+use crate::enactments::{approved, enact};
+use crate::reports::*;
+use crate::shard::{Shard, config};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::Revocation::Unfinished;
+use quorate_protocol::*;
+
+fn pardon_all_that_is_listed(shard: &mut Shard, by: &str) {
+    let (keys, same) = (standing(shard).keys, shard.live().config().clone());
+    let item = pardon(shard, keys.iter().map(|it| it.key).collect(), same).unwrap();
+    shard.approve(&item, by);
+    shard.serve(2 * DELAY_MS);
+    assert_eq!(shard.outcome(&item), Outcome::Executed);
+}
+
+/// The guardian `g` can recover it alone, and its members rotate at once.
+fn guarded(config: Config) -> Config {
+    let guardians = vec![Guardian { name: "g".parse().unwrap(), key: public('g') }];
+    let recovery = Some(RecoveryQuorum { guardians, threshold: 1, delay_ms: DELAY_MS });
+    let safeguards = Some(Safeguards { rotation_delay_ms: 0, veto_threshold: 2, recovery });
+    Config { safeguards, ..config }
+}
+
+fn with_a_recovery_to(next: Config) -> Shard {
+    let mut shard = Shard::with(Limits::default(), guarded(config("abc", 2)));
+    let recovery = shard.propose('g', guarded(next)).unwrap();
+    shard.approve(&recovery, "g");
+    assert_eq!(revocation(&mut shard), Some(Unfinished));
+    shard
+}
+
+#[test]
+fn a_hold_outlasts_a_power_cut_or_a_veto_though_its_signers_had_no_place_for_a_report() {
+    for is_vetoed in [false, true] {
+        let mut shard = Shard::with(Limits::default(), locked(config("abc", 2)));
+        let earlier = shard.propose('a', revoking("ABCDEFGHIJKLMNOP", locked(config("abc", 2))));
+        shard.vote(&earlier.unwrap(), 'a', Choice::Withdraw).unwrap();
+        shard.propose('b', revoking("ABCDEFGHIJKLMNOP", locked(config("abc", 2)))).unwrap();
+        assert_eq!(revocation(&mut shard), None);
+        let (whole, item) = approved(&mut shard, "ab", revoking("k", locked(config("abc", 2))));
+        enact(&mut shard, &whole).unwrap();
+        match is_vetoed {
+            true => "bc".chars().for_each(|by| _ = shard.vote(&item, by, Choice::Veto).unwrap()),
+            false => shard.lose_power(),
+        }
+        assert_ne!(shard.outcome(&item), Outcome::Open);
+        assert_eq!(revocation(&mut shard), Some(Unfinished));
+        if is_vetoed {
+            pardon_all_that_is_listed(&mut shard, "ab");
+            assert_eq!(revocation(&mut shard), None);
+        }
+    }
+}
+
+#[test]
+fn a_hold_outlasts_the_revocation_of_those_who_approved() {
+    for pardoned in ["", "z"] {
+        let mut shard = with_a_recovery_to(revoking("k", config("abc", 2)));
+        let rival =
+            pardon(&mut shard, suspects(pardoned), revoking("g", config("abc", 2))).unwrap();
+        assert_eq!(shard.approve(&rival, "ab"), Outcome::Executed);
+        shard.restart();
+        assert_eq!(revocation(&mut shard), Some(Unfinished));
+        assert!(standing(&mut shard).keys.iter().map(|it| it.key).eq(suspects("k")));
+        pardon_all_that_is_listed(&mut shard, "ab");
+        assert_eq!(revocation(&mut shard), None);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug M32: ")]
+fn a_thief_who_has_the_rotation_quorum_cannot_pardon_himself() {
+    let mut shard = with_a_recovery_to(revoking("ab", config("cde", 2)));
+    pardon_all_that_is_listed(&mut shard, "ab");
+    assert!(revocation(&mut shard).is_some(), "open bug M32: his approvals are clear");
+}
