@@ -455,6 +455,31 @@ fn a_damaged_entry_that_was_never_committed_is_dropped_after_a_power_cut_too() {
     aged.assert_all_reads();
 }
 
+/// The others have committed nothing in its place, and cannot until this replica has voted.
+#[test]
+#[should_panic(expected = "open bug M86")]
+fn so_is_a_damaged_entry_that_the_power_cut_itself_left_uncommitted() {
+    let mut aged = Aged::new(1);
+    let leader = aged.script.replicas(0)[0];
+    let (open, _) = aged.script.decision(leader);
+    let Request::Open(signed) = open.clone() else { panic!() };
+    aged.script.send_to_be_logged(leader, &[open], 0);
+    aged.script.world.isolate(&[leader]);
+    aged.script.world.sleep(100);
+    aged.script.cut_power(&ALL);
+    aged.spoil(leader, "log", signed.signature.bare());
+    aged.script.world.cuts.clear();
+    aged.script.start(&ALL);
+    aged.script.world.sleep(60_000);
+    let is_mended = aged.script.world.metrics(leader).unwrap().ready;
+    if !is_mended {
+        aged.give_up_log(leader);
+        aged.script.world.sleep(10_000);
+    }
+    aged.assert_all_reads();
+    assert!(is_mended, "open bug M86: the shard waited for an operator");
+}
+
 /// The abandoned disks have higher terms, and have recorded the commit of another entry in its place.
 #[test]
 fn disks_of_another_life_have_no_damaged_entry_dropped() {

@@ -19,6 +19,6 @@ Within one life an index has one committed entry, however old the disk that says
 
 **Cost.** One position is looked up for each question about an entry.
 
-**Left.** The operator is still needed below level 7, and if the replica's last term is from another life than its claims. The latter takes a second power cut during its election.
+**Left.** The operator is still needed in [M86](m86-a-power-cut-left-a-damaged-entry-uncommitted.md), below level 7, and if the replica's last term is from another life than its claims. The latter takes a second power cut during its election.
 
 **Tests.** `a_damaged_entry_that_was_never_committed_is_dropped_after_a_power_cut_too` in [`repair.rs`](../../../crates/sim/tests/repair.rs) was expected to fail. `disks_of_another_life_have_no_damaged_entry_dropped` fails if the lives are not compared.
