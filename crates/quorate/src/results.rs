@@ -77,8 +77,15 @@ pub fn text(done: &Done) -> String {
     let before = done
         .first_opened()
         .map(|_| indent("It was opened before, with this reference and payload."));
+    let is_held = matches!(&done.reply, Reply::Committee(it) if it.revocation == Some(quorate_protocol::reply::Revocation::Lost));
+    let held = is_held.then(|| {
+        indent(&format!(
+            "This fleet was restored, so its approvals are HELD until `quorate rotation propose {committee} --pardon lost`."
+        ))
+    });
     format!(
-        "{headline}\n{}{}{}",
+        "{headline}\n{}{}{}{}",
+        held.unwrap_or_default(),
         before.unwrap_or_default(),
         done.votes,
         setback.unwrap_or_default()

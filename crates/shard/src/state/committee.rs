@@ -113,6 +113,7 @@ impl ShardState {
     /// Members and thresholds move together, since they are one value.
     pub(super) fn activate(&mut self, slot: Slot, epoch: Arc<Epoch>, ledger_position: u64) {
         self.seating.add(slot, &epoch);
+        self.doubt_if_founding(&epoch);
         let mut kept = KeptEpoch::new(epoch, ledger_position);
         if let Some(old) = self.committee(slot).epochs.last()
             && Clearance::is_unchanged(&old.epoch, &kept.epoch)

@@ -1,10 +1,11 @@
 //! A restore may have lost a revocation, so each committee is held until it says that none is missing.
 
 use super::{ONE_SHARD, OTHER};
-use crate::backup::{RESTORED, close_proving, pardon_the_loss};
+use crate::backup::{RESTORED, close_proving, connect, pardon_the_loss};
 use crate::desk::treasury;
 use crate::executor::{HELD, NOTHING};
 use crate::restores::lose_and_restore;
+use quorate_protocol::{Link, proof::Chain};
 
 const WAY_OUT: &str = "--pardon lost";
 
@@ -34,7 +35,29 @@ fn a_thief_is_not_paid_after_a_restore_has_lost_his_revocation() {
 }
 
 #[test]
-fn one_plan_ends_the_hold_and_leaves_out_a_committee_that_was_founded_since() {
+fn nor_if_he_sends_the_founding_of_a_committee_that_the_backup_lacks() {
+    let desk = treasury(ONE_SHARD);
+    desk.json("quorate fleet backup --out backup");
+    let keys = "-k alice.key -k bob.key -k carol.key";
+    desk.json(&format!(
+        "quorate committee found vault alice.pub bob.pub carol.pub --threshold 1 {keys}"
+    ));
+    assert_eq!(desk.execute(0, "", ""), NOTHING);
+    desk.json("quorate committee history vault --out chain.json");
+    desk.json(&format!("{OTHER} key revoke carol.pub -k alice.key -k bob.key"));
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    let chain: Chain = serde_json::from_str(&desk.read("chain.json")).unwrap();
+    let found = async { connect(&desk, "restored").found(Link::clone(&chain.links[0])).await };
+    tokio::runtime::Runtime::new().unwrap().block_on(found).unwrap();
+    desk.approve("vault", &format!("loot {RESTORED}"), "carol");
+    assert_eq!(desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), WAY_OUT), NOTHING);
+    let honest = "quorate committee found young dana.pub --threshold 1 -k dana.key -y";
+    desk.exits(0, &format!("{honest} {RESTORED}"), WAY_OUT);
+}
+
+#[test]
+fn one_plan_ends_the_hold_in_each_committee_that_has_it() {
     let desk = treasury(ONE_SHARD);
     let seats = "members = ['dana']\nthreshold = 1\n";
     let apply = |options: &str, cluster: &str| {
@@ -65,6 +88,9 @@ fn one_plan_ends_the_hold_and_leaves_out_a_committee_that_was_founded_since() {
         }
     };
     wait(HELD);
+    desk.json(&format!(
+        "quorate rotation propose young {WAY_OUT} --approve -k dana.key {RESTORED}"
+    ));
     desk.exits(2, "quorate plan all.toml --pardon dana.pub", "--unfreeze");
     assert_eq!(apply(WAY_OUT, RESTORED), 2);
     wait(0);

@@ -1,0 +1,16 @@
+# M85: A thief founded a lost committee again, and was paid
+
+**Found by** a model tester of [M36](m36-a-restore-lost-a-revocation.md)'s fix, on real processes.
+
+**How it showed.** A committee was founded after the backup, and revoked a key. Once proving was closed, the thief sent the first link of its public chain. The executor had pinned that genesis, and paid him.
+
+**Cause.** Only the committees that existed as proving closed were held. A founding signs nothing but its epoch, so an old one passes for a new one.
+
+**Fix.** A restored shard holds every committee that is founded on it, until that pardons `lost`. A pardon signs the generation, so no old one can be sent again. `committee found` says so.
+To let founders sign the restore's id would spare honest ones that step, but it changes a signed format in every client.
+
+**Cost.** On a fleet that was ever restored, each new committee needs one rotation before it pays, and waits out its time lock for it.
+
+**Left.** A committee that was founded again below level 7 is not held. Nor, by reading, is one after most of the fleet was wiped or rolled back with no restore.
+
+**Test.** `lost_revocations::nor_if_he_sends_the_founding_of_a_committee_that_the_backup_lacks`.
