@@ -61,6 +61,8 @@ impl Hosts {
         let (_, certificate) = x509_parser::parse_x509_certificate(&der).ok()?;
         let names = &certificate.subject_alternative_name().ok()??.value.general_names;
         let host = |name: &GeneralName<'_>| match *name {
+            // No client matches an address against a name.
+            GeneralName::DNSName(name) if name.parse::<IpAddr>().is_ok() => None,
             GeneralName::DNSName(name) => Some(name.to_ascii_lowercase()),
             GeneralName::IPAddress(bytes) => {
                 let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
@@ -92,6 +94,15 @@ impl Hosts {
         );
         Ok(())
     }
+}
+
+/// Refuses a certificate whose uses leave out a server's.
+pub fn check_use(pem: &str) -> Result<()> {
+    let der = CertificateDer::from_pem_slice(pem.as_bytes())?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(&der)?;
+    let is_for_servers = certificate.extended_key_usage()?.is_none_or(|it| it.value.server_auth);
+    ensure!(is_for_servers, "the TLS certificate's extended key usage lacks serverAuth");
+    Ok(())
 }
 
 /// Refuses a successor that the authorities in `ca.pem` do not vouch for, if they do for the running one.

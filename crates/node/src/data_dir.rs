@@ -37,6 +37,11 @@ pub fn is_unclaimed(dir: &Path) -> Result<bool> {
     Ok(!exists(&dir.join(OWNER))?)
 }
 
+/// The user whose node has claimed it.
+pub fn user(dir: &Path) -> Option<u32> {
+    fs::metadata(dir.join(OWNER)).ok().map(|it| it.uid())
+}
+
 /// A lookup that fails shows neither that the file is there nor that it is not.
 fn exists(path: &Path) -> Result<bool> {
     path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
@@ -116,6 +121,15 @@ pub fn contents(dir: &Path) -> Result<Contents> {
 pub fn id(dir: &Path) -> Result<Option<String>> {
     let names = names_in(dir)?;
     Ok(names.iter().filter_map(|it| it.to_str()?.strip_prefix(ID)).min().map(String::from))
+}
+
+/// When the file of that id was made, in nanoseconds, if the file system tells. No copy of the directory keeps that.
+pub fn birth(dir: &Path, id: Option<&str>) -> Result<Option<String>> {
+    let Some(id) = id else { return Ok(None) };
+    let path = dir.join(format!("{ID}{id}"));
+    let found = fs::metadata(&path).with_context(|| format!("cannot date {}", path.display()))?;
+    let age = found.created().ok().and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
+    Ok(age.map(|it| it.as_nanos().to_string()))
 }
 
 /// A full disk may have no room for that, and must not keep a node from starting.

@@ -25,6 +25,8 @@ use tracing::warn;
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Some file systems date a file no better.
 const COARSEST_DATES: Duration = Duration::from_secs(2);
+/// A node that has been moved more often forgets the earliest of its originals.
+const MOST_BIRTHS: usize = 16;
 /// No directory has this id.
 const FORGOTTEN: &str = "forgotten";
 const KEEP_THE_LIST: &str = "Set `peers_file` to a writable place that nothing else writes";
@@ -115,12 +117,17 @@ pub struct KnownPeers {
     /// That of the one on which it runs.
     #[serde(skip)]
     directory: Option<String>,
+    /// A copy has its original's id. These [births](data_dir::birth) tell them apart, and the last is its own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    births: Vec<String>,
+    #[serde(skip)]
+    birth: Option<String>,
     /// An operator has said that this directory is its own.
     #[serde(skip)]
     is_trusted: bool,
-    /// When the file that it was loaded from had been written.
-    #[serde(skip)]
-    file_date: Option<SystemTime>,
+    /// When release 0.8.0 last started it on its own directory, until it knows which that was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unnamed_start: Option<SystemTime>,
     /// An operator has said that its own directory is gone, and it has not caught up since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_accepted: bool,
@@ -162,8 +169,10 @@ impl KnownPeers {
             is_blank: false,
             own_directory: None,
             directory: None,
+            births: Vec::new(),
+            birth: None,
             is_trusted: false,
-            file_date: None,
+            unnamed_start: None,
             is_accepted: false,
             is_successor: false,
             is_unsaved: false,
@@ -191,8 +200,8 @@ impl KnownPeers {
         match text.and_then(|text| Ok(checked::open::<Self>(&text)?.value)) {
             // Release 0.2.0 also took a peer's word for a removal.
             Ok(known) if (known.network, known.node) == (network, node) => {
-                let file_date = std::fs::metadata(path).and_then(|it| it.modified()).ok();
-                return Ok(Self { removed: known.admitted.is_out(node), file_date, ..known });
+                let unnamed_start = known.unnamed_start.or(known.date_unnamed_start(path));
+                return Ok(Self { removed: known.admitted.is_out(node), unnamed_start, ..known });
             }
             Ok(_) => warn!("{} is another node's, and will be replaced", path.display()),
             Err(error) => {
@@ -210,11 +219,17 @@ impl KnownPeers {
     /// without an operator's word.
     pub fn running_on(mut self, dir: &Path) -> Result<Self> {
         let id = data_dir::id(dir)?;
-        if self.may_have_had_other_directories() || self.has_missed_the_last_start(dir)? {
+        if self.has_missed_the_last_start(dir)? {
+            // This start will give its files new dates.
+            data_dir::mark_blank(dir)?;
+        }
+        if self.may_have_had_other_directories() {
             self.own_directory = Some(FORGOTTEN.into());
         }
         self.is_trusted = data_dir::is_trusted(dir, self.last_start)?;
-        Ok(Self { directory: id.or_else(|| data_dir::draw_id(dir)), ..self })
+        self.directory = id.or_else(|| data_dir::draw_id(dir));
+        self.birth = data_dir::birth(dir, self.directory.as_deref())?;
+        Ok(self)
     }
 
     /// Besides one that is missing or damaged, a list of 0.8.0 names no directory. But it tells of any start on
@@ -225,28 +240,47 @@ impl KnownPeers {
 
     /// Refuses an operator's word for a directory that this list knows to be wrong.
     pub fn check_may_be_own(&self, dir: &Path) -> Result<()> {
-        let found = Self { directory: data_dir::id(dir)?, ..self.clone() };
+        let directory = data_dir::id(dir)?;
+        let found =
+            Self { birth: data_dir::birth(dir, directory.as_deref())?, directory, ..self.clone() };
         ensure!(
-            data_dir::is_filled(dir)? && !found.has_another_directory(),
-            "this node did not last catch up on {}. Mount its disk, or else see --accept-empty",
+            data_dir::is_filled(dir)?
+                && !found.has_another_directory()
+                && !self.has_missed_the_last_start(dir)?,
+            "this node did not last catch up on {}. Mount its disk, or unmount that if the node has run \
+             without it. If its newest data is gone, see --accept-empty",
             dir.display()
         );
         Ok(())
     }
 
-    /// It is for a list that has forgotten a loss under 0.8.0. Each start of that release wrote to its directory.
-    /// The start's number may be ahead of its time, and so may the date of a list that was copied.
+    /// Each start of 0.8.0 wrote to the directory that it had.
     fn has_missed_the_last_start(&self, dir: &Path) -> Result<bool> {
-        if self.own_directory.is_some() || self.is_blank || !self.has_started {
-            return Ok(false);
-        }
-        let numbered = UNIX_EPOCH + Duration::from_millis(date_of_start(self.last_start));
-        let started = self.file_date.map_or(numbered, |it| it.min(numbered));
+        let Some(started) = self.unnamed_start else { return Ok(false) };
         Ok(data_dir::last_written(dir)?.is_some_and(|at| at + COARSEST_DATES < started))
+    }
+
+    /// The start's number may be ahead of its time, and so may the date of a list that was copied.
+    fn date_unnamed_start(&self, path: &Path) -> Option<SystemTime> {
+        let numbered = UNIX_EPOCH + Duration::from_millis(date_of_start(self.last_start));
+        let written = std::fs::metadata(path).and_then(|it| it.modified());
+        (self.own_directory.is_none() && !self.is_blank && self.has_started)
+            .then(|| written.map_or(numbered, |it| it.clamp(UNIX_EPOCH, numbered)))
     }
 
     fn is_elsewhere(&self) -> bool {
         self.own_directory.is_some() && self.own_directory != self.directory
+            || self.was_left_behind()
+    }
+
+    /// Whether the node has gone on from a copy of this directory, as when it was given a new disk.
+    fn was_left_behind(&self) -> bool {
+        self.births.iter().rev().skip(1).any(|it| Some(it) == self.birth.as_ref())
+    }
+
+    /// For a directory that an operator has put back on purpose.
+    pub fn forget_originals(&mut self) {
+        self.births.clear();
     }
 
     /// Whether another directory than the one on which it runs would count at its next start.
@@ -266,6 +300,12 @@ impl KnownPeers {
     /// From now on its present directory counts, and no other.
     fn adopt_directory(&mut self) {
         (self.own_directory, self.is_blank) = (self.directory.clone(), false);
+        self.unnamed_start = None;
+        if let Some(birth) = &self.birth {
+            self.births.retain(|it| it != birth);
+            self.births.push(birth.clone());
+            self.births.drain(..self.births.len().saturating_sub(MOST_BIRTHS));
+        }
     }
 
     pub fn accept_empty(&mut self) {

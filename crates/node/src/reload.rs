@@ -1,7 +1,7 @@
 //! SIGHUP: new credentials and certificates. Only connections whose credential changed are dropped.
 
 use crate::backend::Node;
-use crate::certificate::{Hosts, Validity, check_authority, pem_of};
+use crate::certificate::{Hosts, Validity, check_authority, check_use, pem_of};
 use crate::config::Config;
 use crate::input::Input;
 use crate::{make_durable, private};
@@ -84,9 +84,10 @@ impl Reloader {
         }
         let mut served = self.served_pem.lock().expect("no holder panics");
         let pem = pem_of(&security);
-        if let Some(tls) = &config.tls {
+        if let Some(tls) = config.tls.as_ref().filter(|_| pem != *served) {
             Hosts::of(&served).check_successor(&Hosts::of(&pem), &self.listed_address)?;
             check_authority(&served, &pem, &tls.certificate)?;
+            check_use(&pem)?;
         }
         self.credentials.replace(&security)?;
         *served = pem;

@@ -6,7 +6,7 @@ mod harness;
 #[path = "cluster/rolling.rs"]
 mod rolling;
 
-use harness::{BINARY, Network, run};
+use harness::{BINARY, Network, run, until};
 use quorate_cluster::LocalCluster;
 use quorate_protocol::fleet::{LEVEL, OLDEST_LEVEL};
 use rolling::{Release, roll_forward_back_and_forward_and_finish};
@@ -24,16 +24,7 @@ fn a_fleet_of_the_last_release_rolls_forward_back_and_forward_and_finishes_under
 
 #[test]
 fn no_backup_replaces_the_way_back_to_the_last_release() {
-    let last = std::env::var("QUORATE_LAST_RELEASE").expect("it names the last release's binary");
-    let dir = tempfile::tempdir().unwrap();
-    let path = dir.path().to_owned();
-    let sh = |script: &str| {
-        let setting =
-            "export QUORATE_HOME=home QUORATE_CLUSTER=cluster.toml; old=$0 new=$1; set -e";
-        run("sh", &["-c", &format!("{setting}; {script}"), &last, BINARY], &path)
-    };
-    run(&last, &["cluster", "up", "--dir", ".", "--nodes", "1", "--shards", "1"], &path);
-    let _network = Network::of(LocalCluster::open(BINARY.as_ref(), &path).unwrap(), dir);
+    let (_network, sh) = fleet_of_the_last_release("--nodes 1 --shards 1");
     sh(
         r#""$old" fleet backup --out backup; "$new" cluster down --dir .; "$new" cluster up --dir ."#,
     );
@@ -47,4 +38,66 @@ fn no_backup_replaces_the_way_back_to_the_last_release() {
     sh(
         r#"for _ in 1 2; do "$new" fleet backup --out other; done; "$new" fleet backup --verify other"#,
     );
+}
+
+/// A fleet of the last release, and a shell in it with `$old` and `$new`.
+fn fleet_of_the_last_release(options: &str) -> (Network, impl Fn(&str) -> String + use<>) {
+    let last = std::env::var("QUORATE_LAST_RELEASE").expect("it names the last release's binary");
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().to_owned();
+    let sh = move |script: &str| {
+        let setting =
+            "export QUORATE_HOME=home QUORATE_CLUSTER=cluster.toml; old=$0 new=$1; set -e";
+        run("sh", &["-c", &format!("{setting}; {script}"), &last, BINARY], &path)
+    };
+    sh(&format!(r#""$old" cluster up --dir . {options}"#));
+    (Network::of(LocalCluster::open(BINARY.as_ref(), dir.path()).unwrap(), dir), sh)
+}
+
+#[test]
+fn a_shard_that_is_rebuilt_onto_nodes_of_the_last_release_starts() {
+    let (network, sh) = fleet_of_the_last_release("--nodes 7 --replicas 3 --shards 1");
+    let [a, b, survivor] = *network.cluster.charter().roster().founding_replicas(0) else {
+        panic!()
+    };
+    network.quorate(&format!("fleet can-stop {survivor} --wait 5min"));
+    network.cluster.stop(survivor).unwrap();
+    network.heal();
+    network.kill([a, b]);
+    for order in [format!("write-off {a},{b}"), "rebuild --lost".into()] {
+        let line = format!(r#""$new" fleet {order} -k fleet/operator.key -y 2>&1 || true"#);
+        until("the order is taken", || sh(&line).contains("accepted: "));
+    }
+    network.quorate("fleet status --wait 90s");
+}
+
+#[test]
+fn a_timeline_is_given_up_during_the_upgrade_only_with_leave_to_drop_its_logs() {
+    let (network, sh) = fleet_of_the_last_release("--nodes 3 --shards 1");
+    network.quorate("fleet can-stop 0 --wipe --wait 5min");
+    network.cluster.stop(0).unwrap();
+    let give_up = r#""$new" node --config nodes/0/node.toml --give-up-timeline"#;
+    assert!(sh(&format!("! {give_up} 2>&1")).contains("add --drop-logs"));
+    sh(&format!("{give_up} --drop-logs"));
+    network.heal();
+}
+
+#[test]
+fn nodes_that_the_last_release_has_refilled_need_a_word_if_all_are_upgraded_at_once() {
+    let (network, sh) = fleet_of_the_last_release("--nodes 3 --shards 1");
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
+    for id in 0..2 {
+        network.quorate(&format!("fleet can-stop {id} --wipe --wait 5min"));
+        network.cluster.stop(id).unwrap();
+        sh(&format!(r#"rm -r nodes/{id}/data; "$old" cluster start --dir . {id}"#));
+        network.quorate("fleet status --healthy --wait 5min");
+    }
+    network.kill(0..3);
+    network.cluster.start_all().unwrap();
+    until("it advises", || network.quorate("fleet status").contains("--trust-disk"));
+    network.kill(0..2);
+    sh(r#"for id in 0 1; do "$new" node --config nodes/$id/node.toml --trust-disk; done"#);
+    network.heal();
+    network.check(&committees);
 }

@@ -47,3 +47,14 @@ Two revivals of one node were both called accepted, though only one machine was 
 A revival that was answered before its rival had spread is still replaced by it. Of two drains the later-dated stands, as if they had come in that order. Two rebuilds of a shard both get it rebuilt, on the nodes that one of them names.
 
 **Tests.** `accepted.rs` among the simulator's scripts.
+
+**An order that was never answered** can do the same much later. Its node stores it and is cut off, another revival is accepted, and the node returns. The rival then takes the place until the new key is listed, and a write-off hits the new machine.
+Either costs that one node's disk again. Each order was signed, and its outcome was unknown. `accepted.rs` has a test of each that is expected to fail. These cures were weighed by reading, and none was built:
+
+| Option | What speaks against it |
+|---|---|
+| Tell a majority first, as for rival write-offs | Their word must expire, or a dead node's draft blocks every later order. The late order outlasts it |
+| The order that was made later wins | It trusts the drafters' clocks, and the winner could change as the level rises |
+| Each node keeps the first that it stores | Two halves would never agree |
+
+A cure needs ballots that are stored, which is consensus on the orders.

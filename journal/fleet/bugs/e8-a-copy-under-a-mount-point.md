@@ -20,8 +20,6 @@ The id is in the name of an empty file, so it needs no free block and no read th
 
 **Cost.** If most nodes have really run on their mount points, and all get their disks back at once, the fleet waits. That is right, since the disks lack what was confirmed meanwhile. The same goes for most disks being put back to before they were replaced.
 
-**Left.** A directory that an operator copied has the id of its original, so the one left behind is a rollback like any other.
-
 **Test.** `starts::the_copies_that_refills_left_under_mount_points_never_pass_for_the_disks`, on real processes.
 
 ## A second case: the name was not saved
@@ -93,3 +91,15 @@ A second reader, a model, did not accept that the third and fourth cases had no 
 **Left.** A list that was deleted or deployed anew under 0.8.0 has forgotten the refill. In the first start after that release, only the dates then tell, so a copy that is dated after the last start passes. Such a node has the same files as one on its only disk. Deleting its list in its upgrade makes it wait.
 
 **Tests.** `nor_do_they_count_then_if_their_dates_are_wrong` and `nodes_that_keep_no_list_of_peers_do_not_take_old_copies` were expected to fail. Both now also take the way out. `nor_do_they_count_if_the_last_release_had_also_lost_its_lists` is expected to fail.
+
+## A fifth case: the original of a copy
+
+A move to a new disk copies the directory, and mounts the copy over it. Both had one id, so after a power cut the originals passed for the disks. I found that by reading.
+
+**Fix.** The list also notes when the file of the id was made, which no copy keeps. A copy still counts, so a rollback starts as documented. But its original then no longer does.
+
+**Cost.** To go back to the originals of half a shard, after running on copies, takes `--accept-empty`, unless their timeline is given up.
+
+**Left.** A file system that records no births cannot tell. Nor can any node tell a copy on which it has never run from a rollback.
+
+**Test.** `the_originals_that_a_move_to_new_disks_left_under_mount_points_do_not_count`.

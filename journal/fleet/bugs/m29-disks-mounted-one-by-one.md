@@ -68,3 +68,10 @@ The seeds have a stage that unmounts half a shard or more just after an approval
 - **A newcomer without `data/new` is blank for 1.3 s after `fleet add`.** I measured 1.34 and 1.37 s, for six newcomers to a fleet of three. It must store every ledger first, by [M25](m25-empty-founders-undo-an-epoch.md). Until then it has the files of a node that joined, lost its mount and was given its first list again. So the wait after a power cut stays. I did not trace why the catch-up takes that long.
 - **One lost shard keeps a node blank, so that it does not count for orders.** That stops an order only once half the roster is blank or gone. The status then names `--accept-empty`.
 - **In a move, a loss is recorded if most outgoing voters are lost.** The incoming ones are known to hold everything only if the joint step was committed, and the proof of that may be on the lost disks. A needless record holds references, but loses nothing.
+
+## A second look, by reading
+
+- **A winner and empty replicas that all run 0.8.0.** With three replicas, no code of this release takes part in that election. With five, one upgraded voter could refuse every such poller, but would then stop each shard whose best log is on 0.8.0 after a power cut.
+- **The newcomer.** A list that does not last is now refused, but only once it meets a used directory. So a fresh list beside an empty one still has that twin.
+- **A node with an unsure replica.** Its witness is unsure of a lost shard too, so it has not caught up by any measure. To count for the other shards, blankness would have to be per shard in every roll call.
+- **The move** is [mended](m9-a-known-loss-told-as-a-restart.md) where the proof has survived.

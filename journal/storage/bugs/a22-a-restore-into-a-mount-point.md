@@ -18,4 +18,4 @@
 A bind mount of the same file system looks like any directory, and is still refused only at the end.
 
 **A restore that is killed.** For 0.9.0, 40 restores were each given from 8 to 320 ms. Three left a target with all its files, and the others none. A trace shows `syncfs`, the rename and the parent's sync in that order; no power was cut.
-A killed restore does leave its hidden draft, with a copy of the data and keys that no fleet uses.
+A killed restore left a hidden draft, with a copy of the data and keys that no fleet uses. The draft is now named after its target, and the next restore to that target removes it, unless it is locked. `the_draft_of_a_restore_that_was_cut_off_is_in_sight_and_the_next_removes_it` shows both.

@@ -133,3 +133,28 @@ fn a_certificate_from_another_authority_is_taken_only_once_the_machine_lists_tha
     reload();
     until("it has taken it", || says("reloaded the tokens"));
 }
+
+#[test]
+fn a_reload_refuses_an_address_given_as_a_name_and_a_certificate_for_clients() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 1\nshards = 1", 1)).unwrap();
+    run(BINARY, &["cluster", "found", "fleet.toml", "--out", "net"], dir.path());
+    let machine = dir.path().join("net/machines/127.0.0.1");
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), &machine).unwrap(), dir);
+    network.heal();
+    fs::write(machine.join("ca.pem"), "").unwrap();
+    let [mut named, mut for_clients] =
+        [(); 2].map(|()| rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap());
+    named.subject_alt_names = vec![rcgen::SanType::DnsName("127.0.0.1".try_into().unwrap())];
+    for_clients.extended_key_usages = vec![rcgen::ExtendedKeyUsagePurpose::ClientAuth];
+    for (params, why) in [(named, "is not for 127.0.0.1"), (for_clients, "lacks serverAuth")] {
+        let key = rcgen::KeyPair::generate().unwrap();
+        fs::write(machine.join("server.pem"), params.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(machine.join("server.key"), key.serialize_pem()).unwrap();
+        run("sh", &["-c", &format!("kill -HUP {}", network.cluster.pid(0).unwrap())], &machine);
+        until("it refuses", || {
+            assert!(!network.log(0).contains("reloaded the tokens"), "it took one that {why}");
+            network.log(0).contains(why)
+        });
+    }
+}

@@ -107,6 +107,7 @@ impl Network {
         let text = fs::read_to_string(&path).unwrap();
         let mut list: serde_json::Map<_, _> = checked::open(&text).unwrap().value;
         list.remove(removed).unwrap();
+        list.remove("births");
         fs::write(path, checked::seal(&list)).unwrap();
     }
 
@@ -280,4 +281,59 @@ fn nodes_that_keep_no_list_of_peers_do_not_take_old_copies() {
         fs::remove_file(network.beside_data(id, "node.peers.json")).unwrap();
     }
     network.wait_on_copies_and_go_on_with_disks(&committees);
+}
+
+#[test]
+fn the_originals_that_a_move_to_new_disks_left_under_mount_points_do_not_count() {
+    let network = Network::up(3, 3);
+    for id in 0..3 {
+        network.kill([id]);
+        run("cp", &["-a", "data", "disk"], &network.beside_data(id, ""));
+        network.swap_data(id, "disk", "mount-point");
+    }
+    network.heal();
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
+    network.kill(0..3);
+    (0..3).for_each(|id| network.swap_data(id, "mount-point", "disk"));
+    network.start_and_wait_for_an_operator(&committees);
+    network.kill(0..3);
+    (0..3).for_each(|id| network.swap_data(id, "disk", "mount-point"));
+    network.heal();
+    network.check(&committees);
+
+    network.kill(0..3);
+    (0..3).for_each(|id| network.swap_data(id, "mount-point", "disk"));
+    assert!(network.refusal(0, "--trust-disk").contains("did not last catch up on"));
+    (0..3).for_each(|id| network.accept_empty(id));
+    network.heal();
+}
+
+/// Here the older directories stand for the disks, without which the nodes have run.
+#[test]
+fn no_word_makes_a_directory_count_that_missed_the_last_start_of_the_last_release() {
+    let (network, committees) = Network::on_copies_of_the_last_release("1 hour ago");
+    let is_refused = |id| network.refusal(id, "--trust-disk").contains("or unmount that");
+    assert!(is_refused(0));
+    (0..2).for_each(|id| network.swap_data(id, "disk", "mount-point"));
+    network.start_and_wait_for_an_operator(&committees);
+    network.kill(0..3);
+    (0..2).for_each(|id| network.swap_data(id, "mount-point", "disk"));
+    assert!((0..3).all(is_refused));
+    network.start_and_wait_for_an_operator(&committees);
+    network.kill(0..3);
+    assert!((0..3).all(is_refused));
+}
+
+#[test]
+fn root_writes_nothing_for_another_users_node() {
+    let network = Network::up(1, 1);
+    network.kill([0]);
+    if let Err(why) = std::os::unix::fs::chown(network.data_dir(0).join("owner"), Some(7400), None)
+    {
+        return eprintln!("only root can try this: {why}");
+    }
+    for option in ["--trust-disk", "--accept-empty", "--give-up-timeline"] {
+        assert!(network.refusal(0, option).contains("belong to user 7400"));
+    }
 }

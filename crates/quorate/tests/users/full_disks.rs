@@ -55,6 +55,22 @@ fn disks_that_are_full_to_the_last_byte_free_themselves_under_a_retention() {
     on_small_disks(&treasury("--nodes 3 --shards 1 --retention 10s"), script);
 }
 
+#[test]
+fn a_node_whose_file_system_hangs_stops_when_it_is_told_to() {
+    if let Err(why) = std::fs::File::open("/dev/fuse") {
+        return eprintln!("no disk can be made to hang here: /dev/fuse: {why}");
+    }
+    let script = r#"
+        exec 3<> /dev/fuse
+        mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 hung net/nodes/0/data
+        sleep 3
+        pid=$(cat net/nodes/0/node.pid)
+        kill $pid
+        timeout 120 sh -c "while grep -qs '^State:.[^Z]' /proc/$pid/status; do sleep 0.5; done"
+    "#;
+    on_small_disks(&treasury("--nodes 1 --shards 1"), script);
+}
+
 /// A file system that nobody serves is laid over the data. Closing its device ends the hang.
 #[test]
 fn a_node_whose_disk_hangs_still_says_that_it_runs() {

@@ -180,3 +180,50 @@ fn are_rival_revivals_both_stored(seed: u64) -> bool {
     }
     script.world.metrics(0).unwrap().revivals == 2
 }
+
+/// Node 1 stores `late` and is cut off before it has told anyone. It is back once `revival` has been accepted.
+fn accept_beside_a_late_order(script: &mut Script, late: Order, revival: Order) {
+    script.world.sleep(10_000);
+    script.world.machine(1).slow_link_ms = 5;
+    script.world.submit(1, u64::MAX / 2, script.sign_order(late));
+    let is_stored = (0..20_000).any(|_| {
+        script.world.sleep(1);
+        script.world.core(1).unwrap().witness().orders().count() > 0
+    });
+    assert!(is_stored);
+    script.world.isolate(&[1]);
+    script.world.drop_frames();
+    script.world.sleep(20_000);
+    assert!(script.world.advance(0).iter().all(|(_, answer)| answer.is_err()));
+    script.order(0, revival).unwrap();
+    script.world.cuts.clear();
+    script.world.sleep(20_000);
+}
+
+/// The order that lists the new key would settle it.
+#[test]
+#[should_panic(expected = "open bug E33: ")]
+fn an_accepted_revival_is_not_replaced_by_one_that_was_never_answered() {
+    for accepted in 0..2 {
+        let mut script = Script::new(Scenario::calm(7, 3, 1));
+        script.lose(6);
+        let orders = [(); 2].map(|()| script.revival(0, &[6])[0].clone());
+        accept_beside_a_late_order(
+            &mut script,
+            orders[1 - accepted].clone(),
+            orders[accepted].clone(),
+        );
+        let Order::Revive { nodes, .. } = &orders[accepted] else { panic!() };
+        assert_eq!(script.fleet(0).network.nodes[6].key, nodes[0].key, "open bug E33: replaced");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug E33: ")]
+fn a_write_off_that_was_never_answered_spares_the_machine_of_a_later_revival() {
+    let mut script = Script::new(Scenario::calm(7, 3, 1));
+    script.lose(6);
+    let [revival, _] = script.revival(0, &[6]);
+    accept_beside_a_late_order(&mut script, Order::WriteOff { nodes: vec![6] }, revival);
+    assert!(script.fleet(0).network.written_off.is_empty(), "open bug E33: written off");
+}

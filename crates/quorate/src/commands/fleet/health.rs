@@ -167,7 +167,9 @@ fn describe(health: &Health) -> String {
     if health.lacks_disks {
         text += "  half the fleet or more has no data, or half of a shard, so it WAITS for you. If disks are not mounted, stop those nodes and mount them.\n";
         text += "    After a change of nodes, the same holds for most of the roster that still witnesses a shard.\n";
-        text += "    If they are mounted, and a node's log says that it cannot tell, run `quorate node --config node.toml --trust-disk` there, and restart it.\n";
+        text += "    If a node's log says that it cannot tell, give it the directory on which it last ran, which may lie UNDER the mount point.\n";
+        text +=
+            "    Then run `quorate node --config node.toml --trust-disk` there, and restart it.\n";
         text += "    If the disks are lost, `quorate cluster restore` a backup. To go on with only what the other nodes hold, which can\n";
         text += "    lose decisions and, with half the fleet, undo rotations and revocations,\n";
         text += "    stop the empty nodes and run `quorate node --config node.toml --accept-empty` on each\n";
