@@ -1,4 +1,4 @@
-# E41: one tenant took a shard's memory, or its loop (partly open)
+# E41: one tenant took a shard's memory, or its loop
 
 **Found by** model testers of 0.8.0, which did not write the code, on real processes.
 
@@ -25,9 +25,25 @@ The first pool was half the shard's part. The benchmark with an abuser, whose no
 Such a committee now seats a new key only while it has room for reports, or if that rotation settles them. A revocation could also add eight seats for which nothing was set aside, and now may add none.
 On a full shard the price is a pardon, or a revocation that only replaces.
 
-**Left.** The reports that an enactment implies need no room, since a thief who had filled the pool would otherwise keep out his removal. By reading, one rotation's leavers can also pass the budget if their reports have the longest envelopes.
+**Left.** By reading, one rotation's leavers can pass the budget if their reports have the longest envelopes.
 
-**Tests.** `budgets::every_members_first_reports_are_taken_and_stay_within_the_memory`, and those after it. `budgets::so_do_the_reports_that_waiting_enactments_imply` is expected to fail.
+**Tests.** `budgets::every_members_first_reports_are_taken_and_stay_within_the_memory`, and those after it.
+
+## So did the reports that enactments imply
+
+They needed no room, since a thief who had filled the pool would otherwise keep out his removal. But five backers each report every key that a revocation names, at 256 bytes a report.
+
+**Fix.** A docket now holds each key once, so an implied report takes 8 bytes. Room is set aside for all that a member can imply of seated keys. Only a second key without a seat asks for room, in an enactment too.
+A vote or a lone proposal is asked no more than that either, so a full pool no longer refuses the revocation of two members.
+
+| Option | Fault |
+|---|---|
+| Ask an enactment for room as a vote was | A thief with two keys could keep out their revocation |
+| File only one backer's report | A later revocation of that backer could end it |
+
+**Tests.** `budgets::so_do_the_reports_that_waiting_enactments_imply` passes unchanged. It ignores refusals, so the test after it demands that every revocation of seated keys is taken.
+
+**Cost.** A seat in a committee of 18 has 3% more set aside. The stored form is unchanged, so a checkpoint still has about 70 bytes for each implied report.
 
 ## Executed proposals did too
 
@@ -45,7 +61,7 @@ In one run of the tester's script on a busy machine, the other tenant went from 
 
 The tester also proposed to charge such a request its whole price of 12 s. That makes stalls rarer and no shorter, and lets a thief with the token hold up a large removal.
 
-**Cost.** A new command in the log, and a round of the leader's barrier for each 256 approvals. **Left.** A large proof after a restore is still checked on the loop.
+**Cost.** A new command in the log, and a round of the leader's barrier for each 256 approvals.
 
 That command had followers take their leader's word, so it was [taken out again](m44-followers-took-their-leaders-word.md). The figures above are from before that.
 

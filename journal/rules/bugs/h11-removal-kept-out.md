@@ -63,3 +63,28 @@ Each proposer now takes only one place in the fair share, whatever else she hold
 | Set a place aside for every seat at the founding | It grows with the square of the seats: 150 KB for 18, and 386 MB for 1,000. Stored committees have none |
 | Drop a hostile proposal | It was acknowledged, and nothing tells it from the honest one |
 | Keep open proposals on disk | Every replica counts votes from memory, so it needs a new design of the state |
+
+## Closed: a place for each key
+
+The first of those cures grows with the square of the seats for two reasons, and each could be removed.
+
+- **A proposal holds a whole epoch.** One that finds no other room is now *folded*: it is kept as the difference between its stored bytes and the live epoch's. A removal then takes about 900 bytes among 1,000 members, where it was charged 386 kB.
+- **Every member may vote on every proposal.** Such a vote now takes room in the voter's own place. Only two of a key's may be rejections or vetoes, or a signer that rejects all it sees would have no room left to approve.
+
+No key can take another's place. Every replica checks that, since a key can have many requests in flight. The places come out of the reserve, so hardly more is set aside than before.
+
+| Option | Verdict |
+|---|---|
+| Keep the bodies in the log, as decisions do | Not built. Tallies, bars, holds, inboxes and archive records all need the body, on every replica. And a stub would take half of what a folded removal does |
+| Spill them to a local file | Not built. A checkpoint holds them all, and is encoded, sent and loaded whole |
+| A difference by fields | Not built. It needs a case for members, guardians, rules, marks and pardons |
+| **A difference by bytes** | Chosen. What is asked of all proposals in one step is noted beside it, and a property test compares the two forms |
+
+Events, checkpoints and the archive also held each proposal whole. The first two now hold it folded. The archive does not, so a checkpoint archives only eight of one epoch.
+
+**Tests.** `shares::so_is_a_removal_that_has_yet_to_gather_its_votes` passes unchanged, and `shares::places` has the rest. `sizes::a_removal_gathers_its_votes_across_a_power_cut_though_every_hostile_seat_has_proposed_one` runs on real processes.
+Three older tests of the reserve would now pass by a place, so they run at level 6 too.
+
+**Cost.** A new command and a new part of the checkpoint, at level 7. Each request about a folded proposal rebuilds its epoch several times, which was not measured. The reserve shrinks by what is set aside, down to an eighth of the shard's part.
+
+**Left.** Below level 7 nothing has changed. A place holds two replacements, or about a dozen revocations, so a larger change takes several rotations or an enactment. A member who approves a dozen such proposals has filled her own place.

@@ -85,3 +85,19 @@ The hole that was foreseen above remains. Each revoked key makes every wait larg
 
 The next developer weighed two more ways, and built neither. A pool for what marks add to waits would refuse revocations far sooner than today, at the will of a thief with the token.
 And a mark is charged 384 bytes in each wait, though it holds only a key. A truer charge might pass the test, but would free no memory.
+
+## Waits no longer grow with the marks
+
+We had dismissed a difference from the parent epoch, since the approvals remain. But room for those has been set aside since, and what was left over is just what a difference leaves out.
+From level 7 an enactment that waits is [folded](h11-removal-kept-out.md#closed-a-place-for-each-key), in memory and in checkpoints. That page says why it is not kept on disk.
+
+A wait needs no room if it changes up to 200 bytes for each key, which is enough to replace and revoke them all, and settles the reports that stand. The envelopes of its approvals are now set aside too.
+
+**Tests.** `budgets::so_do_waits_in_committees_that_have_revoked_many_keys` passes unchanged. Its marks come by a wait that may now be refused, so the test after it makes them with no wait, until their pool is full.
+
+**Cost.** A full shard refuses a wait that rewrites many rules, or revokes many keys that have no seat. A passkey in a committee with a time lock has 6.9 kB set aside, where it had 4.8.
+The same memory still holds about an eighth as many committees as in 0.8.0.
+
+**What is still open.** Each pool now has a bound, but the pools overlap. First reports and places can each take most of a shard's part, and marks and decisions come on top.
+By calculation, tenants who fill every pool in turn can bring a shard to about four times its part. `budgets::so_do_first_reports_and_proposals_together` is expected to fail.
+It was so before, with the reserve for the places. To make the pools add up would cut each to a quarter, and the committees that fit with them.

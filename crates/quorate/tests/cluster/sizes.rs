@@ -116,6 +116,41 @@ fn a_proposal_with_its_approvals_freezes_a_committee_whose_hostile_seats_have_ov
 }
 
 #[test]
+fn a_removal_gathers_its_votes_across_a_power_cut_though_every_hostile_seat_has_proposed_one() {
+    let network = Network::up(3, 1);
+    network.restart_with("memory_mib = 128");
+    let keys = Vec::from_iter((0..500).map(key));
+    let member = |(seat, key): (usize, &SecretKey)| Member {
+        weight: if seat < 2 { 1000 } else { 1 },
+        ..Member::voter(format!("m{seat}").parse().unwrap(), key.public_key())
+    };
+    let config = Config::new(keys.iter().enumerate().map(member).collect(), 2000);
+    let last_vote = network.with_client(async |client| {
+        let first = Epoch::first(client.trust().network, "vault".parse().unwrap(), config.clone());
+        let live = client.found(Link::found(first.unwrap(), &keys)).await.unwrap();
+        let keeping = |seats: usize, by: &SecretKey| {
+            let next = live.epoch.successor(Config::new(config.members[..seats].to_vec(), 2000));
+            let (proposer, terms) = (by.public_key(), quorate_client::terms(&live, 3_600_000));
+            Proposal { next: next.unwrap().into(), proposer, terms }.sign(by)
+        };
+        for by in &keys[300..] {
+            client.propose(keeping(499, by)).await.unwrap();
+        }
+        let refusal = client.propose(keeping(500, &keys[0])).await.unwrap_err().to_string();
+        assert!(refusal.contains("proposal_bytes"), "{refusal}");
+        let id = client.propose(keeping(300, &keys[0])).await.unwrap().id;
+        let vote = |by| Vote::sign(Subject::Proposal, &live.epoch, id, Choice::Approve, by);
+        client.vote_on_proposal(vote(&keys[0])).await.unwrap();
+        vote(&keys[1])
+    });
+    network.kill(0..3);
+    network.heal();
+    let view =
+        network.with_client(async |client| client.vote_on_proposal(last_vote).await.unwrap());
+    assert_eq!(view.outcome, reply::Outcome::Executed);
+}
+
+#[test]
 fn the_history_of_the_roster_can_be_read_however_long_it_is() {
     let network = Network::up(1, 1);
     let signers = Vec::from_iter((0..MAX_MEMBERS).map(key));

@@ -118,14 +118,15 @@ impl ShardState {
             }
             Request::Proposals { committee, ref key, alarming, after, limit, .. } => {
                 let is_wanted = |it: &ProposalState| {
-                    let (old, new) = (&it.parent, it.next());
+                    let (old, new) = (&it.parent, &it.next);
                     // An alarm is for those who can veto, and a key with no seat cannot.
-                    let revokes = |key| !alarming && new.has_revoked(key) && !old.has_revoked(key);
+                    let revokes =
+                        |key| !alarming && new.has_revoked(old, key) && !old.has_revoked(key);
                     scope.covers(&it.parent.committee())
                         && (!alarming || it.alarms().next().is_some())
                         && key
                             .as_ref()
-                            .is_none_or(|it| old.holds(it) || new.holds(it) || revokes(it))
+                            .is_none_or(|it| old.holds(it) || new.holds(old, it) || revokes(it))
                 };
                 let page = self.open_proposals(committee, is_wanted, Window { after, limit });
                 Ok(self.done(request, page.map(Some)))

@@ -2,7 +2,7 @@
 //!
 //! Nothing can come between its submission and its last approval, so nobody can withdraw or reject it.
 //! It needs no room among the open proposals, since the next checkpoint archives one that has executed.
-//! One that has to wait stays in memory, so only a few of those are let in without room.
+//! One that has to wait stays in memory, [folded](super::folded), so only a few of those are let in without room.
 
 use super::{Clocks, ShardState, Slot};
 use quorate_protocol::reply::Outcome;
@@ -42,12 +42,16 @@ impl ShardState {
     /// Whether it can be enacted however many proposals the shard holds.
     pub(super) fn needs_no_room(&self, slot: Slot, proposal: &Proposal) -> bool {
         let succession = Succession::of(self.live_in(slot), proposal);
-        let rivals = self.committee(slot).rivals.iter().map(|serial| &self.saved.proposals[serial]);
-        let waits = rivals.filter(|it| it.timer.is_some());
-        let like = waits.filter(|it| it.succession().is_recovery() == succession.is_recovery());
+        let earlier = self.proposal_serials.get(&proposal.id());
         succession.delay_ms().is_none()
-            || self.proposal_serials.contains_key(&proposal.id())
-            || like.count() < WAITS_WITHOUT_ROOM
+            || earlier.is_some_and(|serial| !self.saved.proposals[serial].is_in_place())
+            || self.may_wait_without_room(slot, succession.is_recovery())
+    }
+
+    pub(super) fn may_wait_without_room(&self, slot: Slot, is_recovery: bool) -> bool {
+        let rivals = self.committee(slot).rivals.iter().map(|serial| &self.saved.proposals[serial]);
+        let like = rivals.filter(|it| it.timer.is_some() && it.is_recovery() == is_recovery);
+        like.count() < WAITS_WITHOUT_ROOM
     }
 
     pub(super) fn apply_enactment(&mut self, approved: Approved, has_room: bool, clocks: Clocks) {
@@ -63,13 +67,15 @@ impl ShardState {
             return;
         }
         let Approved { proposal, approvals } = approved;
-        let serial = earlier.unwrap_or_else(|| self.open_proposal(slot, proposal, true));
+        let body = proposal.body.clone();
+        let waits = Succession::of(self.live_in(slot), &body).delay_ms().is_some();
+        let is_folded = waits && self.saved.has_v7_entry;
+        let serial = earlier.unwrap_or_else(|| self.open_proposal(slot, proposal, true, is_folded));
         let state = self.proposal_mut(serial);
         let was_revoking = state.waits_to_revoke();
-        let succession = Succession::of(&state.parent, &state.proposal.body);
-        let before = state.votes.envelope_bytes;
-        state.votes.count_checked(succession, &approvals);
-        self.charge_envelopes(serial, before);
+        let before = state.bytes();
+        state.votes.count_checked(Succession::of(&state.parent, &body), &approvals);
+        self.charge_change(serial, before);
         let state = &self.saved.proposals[&serial];
         if state.delay_ms.is_none() {
             return self.execute(serial);

@@ -6,8 +6,8 @@
 mod epochs;
 mod tail;
 
-use super::{ShardState, Slot};
-use epochs::HeldEpochs;
+use super::{Serial, ShardState, Slot};
+use epochs::{Held, HeldEpochs};
 use foldhash::HashMap;
 use quorate_crypto::PublicKey;
 use quorate_protocol::ledger::EntryId;
@@ -62,14 +62,18 @@ enum EventRecord {
 struct Governance {
     epoch: Arc<Epoch>,
     other: Option<Arc<Epoch>>,
+    /// In its place, the keys that a folded proposal adds.
+    added: Option<Arc<[PublicKey]>>,
     change: Change,
     alarm: Option<Alarm>,
 }
 
 impl EventRecord {
-    fn epochs(&self) -> impl Iterator<Item = &Arc<Epoch>> {
+    fn epochs(&self) -> impl Iterator<Item = Held> {
         let event = if let Self::Governance(event) = self { Some(event) } else { None };
-        event.into_iter().flat_map(|it| it.other.iter().chain([&it.epoch]))
+        let added = event.and_then(|it| it.added.as_ref()).map(Held::keys);
+        let whole = event.into_iter().flat_map(|it| it.other.iter().chain([&it.epoch]));
+        whole.map(Held::epoch).chain(added)
     }
 }
 
@@ -132,6 +136,7 @@ pub struct EventView<'a> {
     pub epoch: &'a Arc<Epoch>,
     /// The other side of a rotation.
     other: Option<&'a Arc<Epoch>>,
+    added: &'a [PublicKey],
     /// What happened.
     pub change: Change,
     /// Present if it is an alarm about the proposal in `change`, and not its opening.
@@ -142,7 +147,7 @@ impl EventView<'_> {
     /// The keys whose inbox it belongs to. Some may appear twice.
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
         let epochs = std::iter::once(self.epoch).chain(self.other);
-        epochs.flat_map(|epoch| epoch.keys())
+        epochs.flat_map(|epoch| epoch.keys()).chain(self.added)
     }
 
     fn concerns(&self, topic: &Topic) -> bool {
@@ -150,6 +155,7 @@ impl EventView<'_> {
             Topic::Committee(name) => self.epoch.committee() == *name,
             Topic::Inbox { key, .. } => {
                 std::iter::once(self.epoch).chain(self.other).any(|it| it.holds(key))
+                    || self.added.contains(key)
             }
         }
     }
@@ -161,12 +167,20 @@ impl ShardState {
         epoch: Arc<Epoch>,
         other: Option<Arc<Epoch>>,
         change: Change,
-        alarm: Option<Alarm>,
     ) {
+        let event = Governance { epoch, other, added: None, change, alarm: None };
+        self.record_event(EventRecord::Governance(Box::new(event)));
+    }
+
+    /// Tells how it stands, or raises an alarm about it.
+    pub(super) fn announce_proposal(&mut self, serial: Serial, alarm: Option<Alarm>) {
+        let state = &self.saved.proposals[&serial];
+        let outcome = if alarm.is_some() { Outcome::Open } else { state.outcome };
         self.record_event(EventRecord::Governance(Box::new(Governance {
-            epoch,
-            other,
-            change,
+            epoch: state.parent.clone(),
+            other: state.next.whole().cloned(),
+            added: state.next.folded().map(|it| it.added.clone()),
+            change: Change::Item { subject: Subject::Proposal, id: state.id, outcome },
             alarm,
         })));
     }
@@ -241,12 +255,14 @@ impl ShardState {
             EventRecord::Decision { slot, epoch, id, outcome } => EventView {
                 epoch: self.epoch(slot, epoch).expect("an epoch is kept as long as its events"),
                 other: None,
+                added: &[],
                 change: Change::Item { subject: Subject::Decision, id, outcome },
                 alarm: None,
             },
             EventRecord::Governance(ref event) => {
-                let Governance { ref epoch, ref other, change, alarm } = **event;
-                EventView { epoch, other: other.as_ref(), change, alarm }
+                let Governance { ref epoch, ref other, ref added, change, alarm } = **event;
+                let added = added.as_deref().unwrap_or_default();
+                EventView { epoch, other: other.as_ref(), added, change, alarm }
             }
         }
     }

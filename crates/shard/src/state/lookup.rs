@@ -352,7 +352,7 @@ impl Lookup {
         if !proposal.may_have_won(self.live.number()) {
             return Ok(None);
         }
-        let link = links.link(proposal.next().number())?;
+        let link = links.link(proposal.parent.number() + 1)?;
         self.winner(&link, &proposal.id, links)
     }
 

@@ -14,10 +14,12 @@ mod salvage;
 mod unfinished;
 
 pub(super) use backers::Backing;
+pub(super) use docket::first_report_bytes;
 pub(super) use elders::{Inquiries, Inquiry};
 pub use salvage::Witnessed;
 pub(super) use unfinished::CutShort;
 
+use super::folded::Next;
 use super::share::Holder;
 use super::{ShardState, Slot};
 use backers::implied_by;
@@ -26,8 +28,8 @@ use quorate_crypto::{PublicKey, Signature};
 use quorate_protocol::ledger::{Filing, Record};
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::{
-    Epoch, Link, MAX_PARDONED, MAX_REVOKED, Name, Proposal, Refusal, Reply, Report, Reported,
-    ReportedKey, Reports, StandingReport, Suspect,
+    Epoch, Link, MAX_PARDONED, MAX_REPORTS, MAX_REVOKED, Name, Proposal, Refusal, Reply, Report,
+    Reported, ReportedKey, Reports, StandingReport, Suspect,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -131,34 +133,45 @@ impl ShardState {
             return Err(Refusal::limit("revoked_keys", MAX_REVOKED as u64, whose));
         }
         let rivals = self.committee(slot).rivals.iter().map(|serial| &self.saved.proposals[serial]);
-        Ok(rivals.filter(|it| it.outcome == Outcome::Open).any(|it| it.next().holds(key)))
+        Ok(rivals.filter(|it| it.outcome == Outcome::Open).any(|it| it.next.holds(&it.parent, key)))
     }
 
-    /// Whether a leader has room for these reports. It always has for a key's report of itself.
-    pub(super) fn check_room_to_report(
+    /// A leader always has room for a key's first signed report, and for that of itself.
+    pub(super) fn check_room_to_report(&self, slot: Slot, report: &Report) -> Result<(), Refusal> {
+        let (docket, by) = (self.docket(report.committee), &report.reporter);
+        if report.stolen == *by || docket.has(by, &report.stolen.into(), true) {
+            return Ok(());
+        }
+        self.check_share_of_reports(slot, by, docket.counted(*by, true).count())
+    }
+
+    /// Room is set aside for all that a key can imply of seated keys and of reported ones, and of one more.
+    pub(super) fn check_room_to_imply(
         &self,
         slot: Slot,
         by: &PublicKey,
         suspects: &[Suspect],
-        is_signed: bool,
     ) -> Result<(), Refusal> {
-        if suspects.is_empty() {
-            return Ok(());
+        let live = self.live_in(slot);
+        let docket = self.docket(live.committee());
+        let new = Vec::from_iter(suspects.iter().filter(|it| !docket.names(it)));
+        let earlier = docket.counted(*by, false).filter(|_| !new.is_empty());
+        let is_seated = |it: &&Suspect| it.key().is_some_and(|key| live.holds(key));
+        match earlier
+            .chain(new.iter().copied())
+            .filter(|it| !is_seated(it))
+            .take(MAX_REPORTS)
+            .count()
+        {
+            0 | 1 => Ok(()),
+            strangers => self.check_share_of_reports(slot, by, strangers - 1),
         }
-        let docket = self.docket(self.live_in(slot).committee());
-        let earlier = docket.count_before_last(by, suspects, is_signed);
-        earlier.map_or(Ok(()), |earlier| self.check_share_of_reports(slot, by, earlier))
     }
 
     pub(super) fn apply_report(&mut self, report: &Report) {
         if let Ok((slot, true)) = self.check_report(report) {
             let Report { stolen, reporter, signature, .. } = report.clone();
-            self.announce(
-                self.live_in(slot).clone(),
-                None,
-                Change::Reported { stolen, reporter },
-                None,
-            );
+            self.announce(self.live_in(slot).clone(), None, Change::Reported { stolen, reporter });
             self.file(slot, reporter, stolen.into(), Some(signature));
             self.stop_if_due(slot);
         }
@@ -186,7 +199,12 @@ impl ShardState {
         // That gives a reporter no more power, since a report of any other key bars it too.
         let settlement =
             if self.saved.has_v7_entry { Epoch::revocations } else { Epoch::settlement };
-        self.bar(slot, |next| next.must_settle(&live) && !settlement(next).settles(&stolen, &by));
+        // A folded one that the report leaves standing is seldom unfolded.
+        let is_suspect = |next: &Next| {
+            let mut keys = stolen.key().into_iter().chain([&by]);
+            next.must_settle(&live) && !keys.any(|key| next.has_revoked(&live, key))
+        };
+        self.bar_among(slot, is_suspect, |next| !settlement(next).settles(&stolen, &by));
     }
 
     fn record_report(
@@ -205,11 +223,21 @@ impl ShardState {
 
     /// Ends the open proposals that would bring such an epoch.
     fn bar(&mut self, slot: Slot, is_unfit: impl Fn(&Epoch) -> bool) {
+        self.bar_among(slot, |_| true, is_unfit);
+    }
+
+    fn bar_among(
+        &mut self,
+        slot: Slot,
+        is_suspect: impl Fn(&Next) -> bool,
+        is_unfit: impl Fn(&Epoch) -> bool,
+    ) {
         let is_barred = |serial: &_| {
             let rival = &self.saved.proposals[serial];
             rival.outcome == Outcome::Open
                 && rival.parent.hash() == self.live_in(slot).hash()
-                && is_unfit(rival.next())
+                && is_suspect(&rival.next)
+                && is_unfit(&rival.next())
         };
         for serial in Vec::from_iter(self.committee(slot).rivals.iter().copied().filter(is_barred))
         {

@@ -90,21 +90,21 @@ fn added<'a>(live: &'a Epoch, next: &'a Epoch) -> impl Iterator<Item = &'a Publi
 
 impl ShardState {
     /// The proposal that `request` brings nearer to executing.
-    pub(super) fn furthered_by<'a>(&'a self, request: &'a Request) -> Option<&'a Proposal> {
+    pub(super) fn furthered_by(&self, request: &Request) -> Option<Proposal> {
         match request {
             Request::Vote(it)
                 if (it.subject, it.choice) == (Subject::Proposal, Choice::Approve) =>
             {
                 let proposal = self.proposal_of(it.committee, &it.id)?;
-                (proposal.outcome == Outcome::Open).then_some(&proposal.proposal.body)
+                (proposal.outcome == Outcome::Open).then(|| proposal.body())
             }
-            _ => request.proposal().map(|it| &it.body),
+            _ => request.proposal().map(|it| it.body.clone()),
         }
     }
 
     /// For a request that the rules allow: the search that must come before it is logged, if any must.
     pub(super) fn vetting_for(&self, request: &Request) -> Option<Search> {
-        let proposal = self.furthered_by(request)?;
+        let proposal = &self.furthered_by(request)?;
         let (next, name) = (&proposal.next, proposal.next.committee());
         let slot = self.slot_of(name).ok()?;
         let live = self.live_in(slot);

@@ -6,8 +6,8 @@
 //! log in steps.
 
 use super::{Serial, ShardState};
-use quorate_protocol::reply::{Change, Outcome};
-use quorate_protocol::{Alarm, AlarmCause, Millis, Name, Subject};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Alarm, AlarmCause, Millis, Name};
 use std::sync::Arc;
 
 /// A delay is logged in at least this many steps.
@@ -64,10 +64,7 @@ impl ShardState {
     pub(super) fn raise_alarm(&mut self, serial: Serial, cause: AlarmCause) {
         let state = &self.saved.proposals[&serial];
         let Some(lock) = state.lock().filter(|_| self.saved.has_v3_entry) else { return };
-        let change =
-            Change::Item { subject: Subject::Proposal, id: state.id, outcome: Outcome::Open };
-        let (parent, next) = (state.parent.clone(), state.next().clone());
-        self.announce(parent, Some(next), change, Some(Alarm { cause, lock }));
+        self.announce_proposal(serial, Some(Alarm { cause, lock }));
     }
 
     /// The alarms of open proposals, each with its committee.

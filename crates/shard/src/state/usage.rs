@@ -4,20 +4,26 @@
 //! acts on the counts, in [`share`](super::share), so they never change what an entry does.
 
 use super::committee::Committee;
+use super::folded::Folded;
 use super::founders::Holdings;
-use super::share::set_aside_for;
+use super::share::{MOST_NEEDED_PER_BYTE, set_aside_for};
 use super::{ProposalState, Serial, ShardState, Slot};
 use quorate_crypto::PublicKey;
 use quorate_protocol::{Epoch, EpochNumber, Id, Millis, Seat};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A member of an epoch.
 pub(super) const SEAT_BYTES: u64 = 128;
 /// An id's fingerprint, and at worst an entry of [`LongIds`] of its own.
 pub(super) const ID_BYTES: u64 = 32;
-/// A report, in a map that may be half empty.
+/// What a report is taken for while room is shared out. Most take less.
 pub(super) const REPORT_BYTES: u64 = 256;
+/// A vote on a proposal, without its envelope.
+pub(super) const VOTE_BYTES: u64 = 128;
+/// The fixed part of a folded proposal, of which the indexes take 200. Replicas must agree on it.
+const FOLDED_BYTES: usize = 800;
+const _: () = assert!(size_of::<(ProposalState, Folded)>() + 200 <= FOLDED_BYTES);
 /// The shipped clients leave a minute to submit. Such ids are soon forgotten, and charged to nobody.
 const SHORT_WINDOW_MS: Millis = 75_000;
 const PERIOD_MS: Millis = 600_000;
@@ -38,8 +44,23 @@ pub(super) fn proposal_bytes(parent: &Epoch, next: &Epoch) -> u64 {
 
 impl ProposalState {
     pub(super) fn bytes(&self) -> u64 {
-        let envelopes = self.proposal.signature.envelope().len() + self.votes.envelope_bytes;
-        proposal_bytes(&self.parent, self.next()) + envelopes as u64
+        let (parent, next) = (&self.parent, &self.next);
+        let envelopes = self.votes.envelope_bytes as u64;
+        if let Some(next) = next.whole() {
+            return proposal_bytes(parent, next)
+                + self.signature.envelope().len() as u64
+                + envelopes;
+        }
+        // The charges bound what proposals may come to take, which spares most requests a search.
+        let promised =
+            (2 * next.growth(parent)).max(next.needed(parent).div_ceil(MOST_NEEDED_PER_BYTE));
+        self.folded_bytes() + VOTE_BYTES * self.votes.len() as u64 + envelopes + promised
+    }
+
+    /// What it takes without its votes, if it is folded.
+    pub(super) fn folded_bytes(&self) -> u64 {
+        let fixed = FOLDED_BYTES + self.signature.envelope().len();
+        self.next.folded().map_or(0, |it| fixed as u64 + it.bytes())
     }
 }
 
@@ -100,6 +121,8 @@ pub(super) struct Totals {
     pub by_proposer: foldhash::HashMap<PublicKey, u64>,
     /// Those of the proposals that have executed since the last checkpoint. They needed no room.
     pub executed_bytes: u64,
+    /// Every proposal that is [in place](super::places), and some that were.
+    pub in_place: BTreeSet<(Slot, Serial)>,
     /// Proposals from here on are not yet charged.
     next_proposal: Serial,
 }
@@ -211,30 +234,31 @@ impl ShardState {
         if from == self.saved.next_proposal {
             return;
         }
-        let new = self
-            .saved
-            .proposals
-            .range(from..)
-            .map(|(_, it)| (it.slot, it.proposal.body.proposer, it.bytes()));
+        let new =
+            self.saved.proposals.range(from..).map(|(_, it)| (it.slot, it.proposer, it.bytes()));
         for (slot, proposer, bytes) in Vec::from_iter(new) {
             *self.totals.by_proposer.entry(proposer).or_default() += bytes;
             self.charge(slot, |it| it.proposal_bytes += bytes);
         }
     }
 
-    /// For votes that a proposal has just counted. Its earlier ones had envelopes of so many bytes.
-    pub(super) fn charge_envelopes(&mut self, serial: Serial, before: usize) {
-        let state = &self.saved.proposals[&serial];
-        let bytes = state.votes.envelope_bytes.saturating_sub(before) as u64;
-        if bytes > 0 && serial < self.totals.next_proposal {
-            *self.totals.by_proposer.entry(state.proposal.body.proposer).or_default() += bytes;
-            self.charge(state.slot, |it| it.proposal_bytes += bytes);
+    /// For a change to a proposal that had so many bytes.
+    pub(super) fn charge_change(&mut self, serial: Serial, before: u64) {
+        let state = self.proposal_mut(serial);
+        state.next.folded().is_some().then(|| state.votes.shrink_to_fit());
+        let (slot, proposer, after) = (state.slot, state.proposer, state.bytes());
+        if after != before && serial < self.totals.next_proposal {
+            let change = |bytes: &mut u64| *bytes = (*bytes + after).saturating_sub(before);
+            change(self.totals.by_proposer.entry(proposer).or_default());
+            self.charge(slot, |it| change(&mut it.proposal_bytes));
         }
     }
 
     pub(super) fn count_usage_afresh(&mut self) {
         let holdings = Holdings::of_none_yet(&self.saved.founders, self.saved.committees.len());
-        self.totals = Totals { holdings, ..Totals::default() };
+        let in_place = self.saved.proposals.iter().filter(|(_, it)| it.is_in_place());
+        let in_place = in_place.map(|(serial, it)| (it.slot, *serial)).collect();
+        self.totals = Totals { holdings, in_place, ..Totals::default() };
         for slot in (0..self.saved.committees.len() as u32).map(Slot) {
             let committee = self.committee_mut(slot);
             committee.usage = Usage::default();

@@ -1,5 +1,7 @@
 //! A shortage falls on whoever caused it, and never on a removal.
 
+mod places;
+
 use crate::enactments::{approved, enact};
 use crate::reports::{locked, revoking};
 use crate::shard::*;
@@ -7,7 +9,7 @@ use quorate_crypto::{BulkVerifier, Hash, SecretKey};
 use quorate_protocol::reply::Items;
 use quorate_protocol::stream::{BacklogQuery, Notice, Notices, Owed, Subscription};
 use quorate_protocol::*;
-use quorate_shard::state::{Answering, Command, Room, ShardState};
+use quorate_shard::state::{Answering, Command, FORMAT, Room, ShardState};
 use std::sync::Arc;
 
 const DAY_MS: Millis = 86_400_000;
@@ -267,7 +269,8 @@ fn a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool() {
         let copy = it.proposal(hostile - 1, next.clone());
         it.enact(copy, 0..hostile).unwrap_err();
         let removal = it.proposal(size - 1, next);
-        assert!(!it.is_taken(&removal), "the pool is not overdrawn");
+        let other = it.proposal(size - 1, it.live.config().clone());
+        assert!(!it.is_taken(&other), "the pool is not overdrawn");
         assert_eq!(it.shard.state.bytes(), held);
         assert_eq!(
             outcome_of(&it.enact(removal, hostile..size).unwrap()),
@@ -277,28 +280,34 @@ fn a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool() {
 }
 
 #[test]
-#[should_panic(expected = "open bug H11: ")]
 fn so_is_a_removal_that_has_yet_to_gather_its_votes() {
     let mut it = Littered::new(100, Room::default());
     let mut next = it.live.config().clone();
     next.members.retain(|member| member.key != it.keys[0].public_key());
     let removal = it.proposal(99, next);
-    assert!(it.is_taken(&removal), "open bug H11: the removal is refused for room");
+    assert!(it.is_taken(&removal), "the removal is refused for room");
 }
 
 #[test]
 fn one_key_that_has_used_up_its_committees_share_and_the_reserve_keeps_out_no_lone_removal() {
     const MEMBERS: &str = "abcdefghijklmnopqrst";
-    let mut shard = Shard::new("abcm", 2);
-    (0..20).for_each(|_| drop(shard.propose('m', config("m", 1)).unwrap()));
-    for number in 0..5 {
-        found(&mut shard, &format!("thiefs-{number}"), MEMBERS);
-        (0..200).for_each(|_| drop(shard.propose('m', config(MEMBERS, 3)).unwrap()));
+    for format in [6, FORMAT] {
+        let mut shard = Shard::of_format(format, Limits::default(), config("abcm", 2));
+        (0..20).for_each(|_| drop(shard.propose('m', config("m", 1)).unwrap()));
+        for number in 0..5 {
+            found(&mut shard, &format!("thiefs-{number}"), MEMBERS);
+            (0..200).for_each(|_| drop(shard.propose('m', config(MEMBERS, 3)).unwrap()));
+        }
+        shard.state.set_room(Room { share_bytes: 8 << 20, free_bytes: 0, ..Room::default() });
+        shard.name = "treasury".parse().unwrap();
+        shard.propose('m', config("abcm", 1)).unwrap_err();
+        assert_eq!(
+            until_refused(|| shard.propose('m', config("m", 1))).0,
+            usize::from(format >= 7),
+            "it has its own place"
+        );
+        shard.rotate(revoking("m", config("abc", 2)));
     }
-    shard.state.set_room(Room { share_bytes: 8 << 20, free_bytes: 0, ..Room::default() });
-    shard.name = "treasury".parse().unwrap();
-    shard.propose('m', config("m", 1)).unwrap_err();
-    shard.rotate(revoking("m", config("abc", 2)));
 }
 
 #[test]
@@ -349,24 +358,26 @@ fn one_founders_waiting_proposals_leave_room_for_another_founders() {
 fn a_founders_committees_share_one_reserve_and_leave_some_to_others() {
     const MEMORY: u64 = 1 << 20;
     const MEMBERS: &str = "abcdefghijklmnopqrst";
-    let mut shard = Shard::new("ab", 2);
-    let name = |number| format!("greedy-{number}").parse().unwrap();
-    for number in 0..50 {
-        shard.name = name(number);
-        shard.found_as("greedy", config(MEMBERS, 2)).unwrap();
-    }
-    for number in 0..50 {
-        shard.name = name(number);
-        for by in MEMBERS.chars() {
-            measure(&mut shard, MEMORY);
-            _ = shard.propose(by, config(MEMBERS, 3));
+    for format in [6, FORMAT] {
+        let mut shard = Shard::of_format(format, Limits::default(), config("ab", 2));
+        let name = |number| format!("greedy-{number}").parse().unwrap();
+        for number in 0..50 {
+            shard.name = name(number);
+            shard.found_as("greedy", config(MEMBERS, 2)).unwrap();
         }
-    }
-    assert!(shard.state.bytes() < MEMORY, "it holds {} bytes", shard.state.bytes());
+        for number in 0..50 {
+            shard.name = name(number);
+            for by in MEMBERS.chars() {
+                measure(&mut shard, MEMORY);
+                _ = shard.propose(by, config(MEMBERS, 3));
+            }
+        }
+        assert!(shard.state.bytes() < MEMORY, "it holds {} bytes", shard.state.bytes());
 
-    shard.name = "modest".parse().unwrap();
-    shard.found_as("modest", config(MEMBERS, 2)).unwrap();
-    shard.rotate(config("ab", 2));
+        shard.name = "modest".parse().unwrap();
+        shard.found_as("modest", config(MEMBERS, 2)).unwrap();
+        shard.rotate(config("ab", 2));
+    }
 }
 
 #[test]
@@ -383,16 +394,19 @@ fn a_quorums_proposals_stay_within_the_memory_however_often_the_leader_changes()
 
 #[test]
 fn one_key_in_many_committees_leaves_some_of_their_reserve_to_the_other_members() {
-    let (mut shard, mut number) = (Shard::new("ab", 2), 0);
-    (0..200).for_each(|_| found_next(&mut shard, "acme", &mut number).unwrap());
-    let mut numbers = 0..200;
-    until_refused(|| {
-        measure(&mut shard, 512 << 10);
-        shard.name = format!("acme-{}", numbers.next().unwrap()).parse().unwrap();
-        shard.propose('b', config("b", 1))?;
-        shard.propose('b', config("b", 1))
-    });
-    shard.rotate(config("ac", 2));
+    for format in [6, FORMAT] {
+        let (mut shard, mut number) =
+            (Shard::of_format(format, Limits::default(), config("ab", 2)), 0);
+        (0..200).for_each(|_| found_next(&mut shard, "acme", &mut number).unwrap());
+        let mut numbers = 0..200;
+        until_refused(|| {
+            measure(&mut shard, 512 << 10);
+            shard.name = format!("acme-{}", numbers.next().unwrap()).parse().unwrap();
+            shard.propose('b', config("b", 1))?;
+            shard.propose('b', config("b", 1))
+        });
+        shard.rotate(config("ac", 2));
+    }
 }
 
 #[test]

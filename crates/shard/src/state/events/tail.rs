@@ -4,10 +4,9 @@
 //! no more than the least that any keeps. And an event only ever weighs more as time passes, so one
 //! that is in a tail was in the tail before, from which a replica may have started.
 
-use super::{EPOCH_BYTES, EventRecord, Governance, LEAST_KEPT};
+use super::{EPOCH_BYTES, EventRecord, Governance, Held, LEAST_KEPT};
 use crate::state::ShardState;
 use crate::state::stored::events::{Event, RaisedAlarm, Tail};
-use crate::state::usage::epoch_bytes;
 use quorate_protocol::reply::Change;
 use quorate_protocol::stored::Unreadable;
 use quorate_protocol::{Epoch, Subject};
@@ -32,7 +31,7 @@ impl ShardState {
         let fits = |record: &&EventRecord| {
             let own = self.freed_epoch_of(record).filter(|epoch| freed.insert(epoch.hash()));
             // Shared epochs count each time, since replicas differ in which are copies.
-            bytes += record.epochs().chain(own).map(|epoch| epoch_bytes(epoch)).sum::<u64>();
+            bytes += record.epochs().chain(own.map(Held::epoch)).map(|it| it.bytes).sum::<u64>();
             bytes <= EPOCH_BYTES.0
         };
         self.events.records.iter().rev().take(MOST_EVENTS).take_while(fits).count()
@@ -62,7 +61,12 @@ impl ShardState {
                     return Event::Activation { epoch, parent: other };
                 };
                 let alarm = event.alarm.map(RaisedAlarm);
-                Event::Proposal { parent: epoch, next: other, id, outcome, alarm }
+                match event.added.clone() {
+                    Some(added) => {
+                        Event::FoldedProposal { parent: epoch, added, id, outcome, alarm }
+                    }
+                    None => Event::Proposal { parent: epoch, next: other, id, outcome, alarm },
+                }
             }
         };
         let events = self.events.records.range(self.events.len() - length..).map(save).collect();
@@ -84,9 +88,9 @@ impl ShardState {
             return Err(Unreadable::Inconsistent("a checkpoint has more events than it counts"));
         }
         let at = |place: u32| tail.epochs.get(place as usize).cloned().ok_or(UNKNOWN_EPOCH);
-        let governance = |epoch, other: Option<u32>, change, alarm| {
+        let governance = |epoch, other: Option<u32>, added, change, alarm| {
             let (epoch, other) = (at(epoch)?, other.map(at).transpose()?);
-            let event = Governance { epoch, other, change, alarm };
+            let event = Governance { epoch, other, added, change, alarm };
             Ok::<_, Unreadable>(EventRecord::Governance(Box::new(event)))
         };
         for event in tail.events {
@@ -102,14 +106,18 @@ impl ShardState {
                     EventRecord::Decision { slot, epoch, id, outcome }
                 }
                 Event::Report { epoch, stolen, reporter } => {
-                    governance(epoch, None, Change::Reported { stolen, reporter }, None)?
+                    governance(epoch, None, None, Change::Reported { stolen, reporter }, None)?
                 }
                 Event::Activation { epoch, parent } => {
-                    governance(epoch, parent, Change::EpochActivated, None)?
+                    governance(epoch, parent, None, Change::EpochActivated, None)?
                 }
                 Event::Proposal { parent, next, id, outcome, alarm } => {
                     let change = Change::Item { subject: Subject::Proposal, id, outcome };
-                    governance(parent, next, change, alarm.map(|it| it.0))?
+                    governance(parent, next, None, change, alarm.map(|it| it.0))?
+                }
+                Event::FoldedProposal { parent, added, id, outcome, alarm } => {
+                    let change = Change::Item { subject: Subject::Proposal, id, outcome };
+                    governance(parent, None, Some(added), change, alarm.map(|it| it.0))?
                 }
             };
             self.events.push(record);

@@ -5,7 +5,7 @@
 
 use crate::state::ShardState;
 use quorate_crypto::PublicKey;
-use quorate_protocol::{Epoch, Link, Proposal, Suspect};
+use quorate_protocol::{Epoch, Link, Suspect};
 
 /// So many of a proposal's approvers, the first, imply what its proposer does. All those of a large
 /// committee would find no room for that.
@@ -25,11 +25,11 @@ impl Backing {
     pub fn backers<'a>(
         self,
         parent: &Epoch,
-        proposal: &Proposal,
+        proposer: PublicKey,
         approvers: impl Iterator<Item = &'a PublicKey>,
     ) -> impl Iterator<Item = PublicKey> {
         let counted = approvers.filter(move |key| self == Self::Anyone || parent.holds(key));
-        counted.take(IMPLYING_APPROVERS).copied().chain([proposal.proposer])
+        counted.take(IMPLYING_APPROVERS).copied().chain([proposer])
     }
 }
 
@@ -42,7 +42,8 @@ pub(super) fn implied_by(
     let Link::Rotation { proposal, approvals, .. } = link else { return Vec::new() };
     let settlement = link.epoch().settlement();
     let suspects = proposal.body.suspects(parent).into_iter().filter(|it| !settlement.covers(it));
-    let backers = || backing.backers(parent, &proposal.body, approvals.iter().map(|by| &by.key));
+    let backers =
+        || backing.backers(parent, proposal.body.proposer, approvals.iter().map(|by| &by.key));
     suspects.flat_map(|stolen| backers().map(move |by| (by, stolen))).collect()
 }
 

@@ -3,96 +3,164 @@
 //! Every limit is a reporter's own, so nobody's reports crowd out another's. A thief shares the limits of
 //! the key that he has copied, so that key's report of itself counts towards none.
 
-use crate::state::usage::REPORT_BYTES;
+mod stored;
+
+use itertools::Itertools;
 use quorate_crypto::{PublicKey, Signature};
 use quorate_protocol::ledger::Filing;
 use quorate_protocol::{
     Endorsement, Epoch, MAX_REPORTS, MAX_REPORTS_OF_STRANGERS, ReportedKey, StandingReport, Suspect,
 };
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-/// Version 6 stores it as it is.
-#[derive(Clone, Serialize, Deserialize)]
+/// A reporter and a reported key, each in a tree that may be half empty.
+const REPORTER_BYTES: u64 = 160;
+const SUSPECT_BYTES: u64 = 80;
+/// What a report adds to those, without its envelope.
+const SIGNED_BYTES: u64 = size_of::<(Arc<Suspect>, Signature)>() as u64;
+const IMPLIED_BYTES: u64 = size_of::<Arc<Suspect>>() as u64;
+
+/// The most that a key brings into a docket without room, among so many keys, and without envelopes. It has reported
+/// itself and a stranger, has implied one more, and has implied all that it may of the keys that others brought.
+pub(in crate::state) fn first_report_bytes(keys: usize) -> u64 {
+    let implied = MAX_REPORTS.min(keys + MAX_REPORTS_OF_STRANGERS) as u64;
+    REPORTER_BYTES + 3 * SUSPECT_BYTES + 2 * SIGNED_BYTES + implied * IMPLIED_BYTES
+}
+
+/// Each key is held once, since every backer of a revocation reports every key that it names.
+#[derive(Clone)]
 pub(super) struct Docket {
-    /// By reporter. One that a proposal or an approval implied has no signature.
-    reports: BTreeMap<(PublicKey, Suspect), Option<Signature>>,
+    reports: BTreeMap<PublicKey, Own>,
+    suspects: BTreeSet<Arc<Suspect>>,
     /// That of the last, in the ledger.
     pub position: u64,
+    implied: usize,
+    signed: usize,
     envelope_bytes: u64,
 }
 
-fn standing(
-    &(reporter, key): &(PublicKey, Suspect),
-    signature: &Option<Signature>,
-) -> StandingReport {
+/// One reporter's. Both are in order, and no key is in both.
+#[derive(Clone, Default)]
+struct Own {
+    /// By a proposal or an approval.
+    implied: Box<[Arc<Suspect>]>,
+    signed: Box<[(Arc<Suspect>, Signature)]>,
+}
+
+/// The reporter, the key, and the signature if it has one.
+type Entry<'a> = (PublicKey, Suspect, Option<&'a Signature>);
+
+fn standing(&(reporter, key, signature): &Entry<'_>) -> StandingReport {
     StandingReport { key, reporter, is_signed: signature.is_some() }
+}
+
+fn edit<T>(list: &mut Box<[T]>, change: impl FnOnce(&mut Vec<T>)) {
+    let mut all = std::mem::take(list).into_vec();
+    change(&mut all);
+    *list = all.into();
 }
 
 impl Docket {
     pub const fn new() -> Self {
-        Self { reports: BTreeMap::new(), position: 0, envelope_bytes: 0 }
+        Self {
+            reports: BTreeMap::new(),
+            suspects: BTreeSet::new(),
+            position: 0,
+            implied: 0,
+            signed: 0,
+            envelope_bytes: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.reports.len()
+        self.implied + self.signed
     }
 
     /// Roughly the memory that it holds.
     pub fn bytes(&self) -> u64 {
-        REPORT_BYTES * self.len() as u64 + self.envelope_bytes
+        REPORTER_BYTES * self.reports.len() as u64
+            + SUSPECT_BYTES * self.suspects.len() as u64
+            + IMPLIED_BYTES * self.implied as u64
+            + SIGNED_BYTES * self.signed as u64
+            + self.envelope_bytes
+    }
+
+    /// By reporter, and then by key.
+    fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        self.reports.iter().flat_map(|(by, own)| {
+            let implied = own.implied.iter().map(|key| (*by, **key, None));
+            implied.merge(own.signed.iter().map(|(key, signature)| (*by, **key, Some(signature))))
+        })
     }
 
     /// Each reporter, with the key that it reported.
     pub fn all(&self) -> impl Iterator<Item = (PublicKey, Suspect)> {
-        self.reports.keys().copied()
+        self.entries().map(|(by, key, _)| (by, key))
     }
 
     pub fn standing(&self) -> impl Iterator<Item = StandingReport> {
-        self.reports.iter().map(|(report, signature)| standing(report, signature))
+        self.entries().map(|it| standing(&it))
     }
 
     pub fn has_any_signed(&self) -> bool {
-        self.reports.values().any(Option::is_some)
+        self.signed > 0
+    }
+
+    /// Whether anyone has reported it.
+    pub fn names(&self, key: &Suspect) -> bool {
+        self.suspects.contains(key)
     }
 
     /// Whether such a report would add nothing.
     pub fn has(&self, by: &PublicKey, stolen: &Suspect, is_signed: bool) -> bool {
-        self.reports.get(&(*by, *stolen)).is_some_and(|own| own.is_some() || !is_signed)
+        self.reports.get(by).is_some_and(|own| {
+            own.signed.iter().any(|(key, _)| **key == *stolen)
+                || !is_signed && own.implied.iter().any(|key| **key == *stolen)
+        })
     }
 
     pub fn add(&mut self, filing: &Filing, position: u64) {
-        let own = self.reports.entry((filing.reporter, filing.stolen)).or_default();
-        if let (None, Some(signature)) = (&own, &filing.signature) {
-            self.envelope_bytes += signature.envelope().len() as u64;
-            *own = Some(signature.clone());
-        }
+        self.insert((filing.reporter, filing.stolen, filing.signature.as_ref()));
         self.position = position;
     }
 
+    fn insert(&mut self, (by, stolen, signature): Entry<'_>) {
+        if self.has(&by, &stolen, signature.is_some()) {
+            return;
+        }
+        let key = self.suspects.get(&stolen).cloned().unwrap_or_else(|| Arc::new(stolen));
+        self.suspects.insert(key.clone());
+        let Own { implied, signed } = self.reports.entry(by).or_default();
+        self.implied -= implied.len();
+        if let Some(signature) = signature {
+            edit(implied, |all| all.retain(|it| *it != key));
+            let at = signed.partition_point(|it| it.0 < key);
+            edit(signed, |all| all.insert(at, (key, signature.clone())));
+            self.signed += 1;
+            self.envelope_bytes += signature.envelope().len() as u64;
+        } else {
+            let at = implied.partition_point(|it| *it < key);
+            edit(implied, |all| all.insert(at, key));
+        }
+        self.implied += implied.len();
+    }
+
     pub fn retain(&mut self, stands: impl Fn(&StandingReport) -> bool) {
-        self.reports.retain(|report, signature| stands(&standing(report, signature)));
-        self.envelope_bytes =
-            self.reports.values().flatten().map(|it| it.envelope().len() as u64).sum();
+        if self.standing().all(|it| stands(&it)) {
+            return;
+        }
+        let all = std::mem::replace(self, Self { position: self.position, ..Self::new() });
+        all.entries().filter(|it| stands(&standing(it))).for_each(|it| self.insert(it));
     }
 
     /// Signed reports and implied ones are counted apart, so that no approval uses up the former.
-    fn counted(&self, by: PublicKey, is_signed: bool) -> impl Iterator<Item = &Suspect> {
-        let own = self.reports.range((by, Suspect::FIRST)..).take_while(move |(it, _)| it.0 == by);
-        let own = own.filter(move |(_, signature)| signature.is_some() == is_signed);
-        own.map(|((_, stolen), _)| stolen).filter(move |stolen| **stolen != by.into())
-    }
-
-    /// How many `by` would hold as the last of these is added, if any of them counts.
-    pub fn count_before_last(
-        &self,
-        by: &PublicKey,
-        suspects: &[Suspect],
-        is_signed: bool,
-    ) -> Option<usize> {
-        let is_new = |it: &&Suspect| **it != (*by).into() && !self.has(by, it, is_signed);
-        let before = suspects.iter().filter(is_new).take(MAX_REPORTS).count().checked_sub(1)?;
-        Some(MAX_REPORTS.min(before + self.counted(*by, is_signed).count()))
+    pub fn counted(&self, by: PublicKey, is_signed: bool) -> impl Iterator<Item = &Suspect> {
+        let own = self.reports.get(&by);
+        let signed = own.filter(|_| is_signed).into_iter().flat_map(|it| &it.signed);
+        let implied = own.filter(|_| !is_signed).into_iter().flat_map(|it| &it.implied);
+        let own = signed.map(|(key, _)| key).chain(implied).map(|key| &**key);
+        own.filter(move |stolen| **stolen != by.into())
     }
 
     /// Each limit that a new report must be under: its name, its use and its size.
@@ -126,7 +194,7 @@ impl Docket {
     /// The signed reports by voters of `live`, by the key that they are about, unless that is revoked.
     pub fn by_voters_of(&self, live: &Epoch) -> BTreeMap<PublicKey, Vec<Endorsement>> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
-        for (&(key, stolen), signature) in &self.reports {
+        for (key, stolen, signature) in self.entries() {
             if let (Suspect::Key(stolen), Some(signature)) = (stolen, signature)
                 && live.is_voter(&key)
                 && !live.has_revoked(&stolen)
@@ -141,7 +209,7 @@ impl Docket {
 
     pub fn view(&self, live: &Epoch) -> Vec<ReportedKey> {
         let mut all = BTreeMap::new();
-        for (&(by, key), signature) in &self.reports {
+        for (by, key, signature) in self.entries() {
             let reported = all.entry(key).or_insert_with(|| ReportedKey::by_nobody(key));
             if signature.is_some() {
                 reported.weight += live.weight_of(&by);

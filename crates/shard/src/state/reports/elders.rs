@@ -138,7 +138,7 @@ impl ShardState {
     pub(in crate::state) fn awaits_inquiry(&self, request: &Request) -> Option<Slot> {
         let (committee, next) = match request {
             Request::Reports { committee } => (*committee, None),
-            _ => self.furthered_by(request).map(|it| (it.next.committee(), Some(&it.next)))?,
+            _ => self.furthered_by(request).map(|it| (it.next.committee(), Some(it.next)))?,
         };
         self.saved.v6.reporting.elders.all.get(&committee).filter(|is_over| !**is_over)?;
         let slot = self.slot_of(committee).ok()?;

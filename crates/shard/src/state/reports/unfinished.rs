@@ -10,7 +10,7 @@
 use super::docket::Docket;
 use crate::state::{ProposalState, Serial, ShardState, Slot};
 use quorate_protocol::reply::{Outcome, Revocation};
-use quorate_protocol::{Clearance, Epoch, Member, Name, Suspect};
+use quorate_protocol::{Epoch, Member, Name, Suspect};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The keys whose revocation was cut short, or may have been. Each is in its committee's docket, and no set is empty.
@@ -19,12 +19,11 @@ pub(in crate::state) type CutShort = BTreeMap<Name, BTreeSet<Suspect>>;
 impl ProposalState {
     /// The old epoch's quorum is enough, since the new members may be slow to agree.
     pub(in crate::state) fn waits_to_revoke(&self) -> bool {
-        let (old, new, tally) = (&self.parent, self.next(), self.votes.tally);
+        let tally = self.votes.tally;
         self.outcome == Outcome::Open
             && self.delay_ms.is_some()
             && tally.old_weight >= tally.old_needed
-            && (new.config().revoked.len() > old.config().revoked.len()
-                || !Clearance::is_unchanged(old, new) && old.keys().any(|it| new.has_revoked(it)))
+            && self.next.is_revocation(&self.parent)
     }
 }
 
@@ -52,7 +51,7 @@ impl ShardState {
     pub(in crate::state) fn note_if_cut_short(&mut self, serial: Serial, outcome: Outcome) {
         let proposal = &self.saved.proposals[&serial];
         if self.saved.has_v7_entry && outcome != Outcome::Executed && proposal.waits_to_revoke() {
-            let (slot, proposer) = (proposal.slot, proposal.proposal.body.proposer);
+            let (slot, proposer) = (proposal.slot, proposal.proposer);
             let (live, mut keys) = (self.live_in(slot).clone(), proposal.suspects());
             let settlement =
                 if live == proposal.parent { live.revocations() } else { live.settlement() };

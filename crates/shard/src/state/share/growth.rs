@@ -3,8 +3,6 @@
 //! A thief can make proposals, so those must not count against a revocation. But then many may each be
 //! allowed the same room. So room is taken only by an approval, and each approval must find it free.
 
-use super::set_aside::needed_by;
-use crate::state::usage::epoch_bytes;
 use crate::state::{LogIndex, ProposalState, Serial, ShardState, Slot};
 use foldhash::HashMap;
 use quorate_protocol::reply::Outcome;
@@ -20,7 +18,7 @@ pub(super) struct Approving {
 
 impl ProposalState {
     fn growth(&self) -> u64 {
-        epoch_bytes(self.next()).saturating_sub(epoch_bytes(&self.parent))
+        self.next.growth(&self.parent)
     }
 }
 
@@ -30,13 +28,13 @@ impl ShardState {
         if (vote.subject, vote.choice) != (Subject::Proposal, Choice::Approve) {
             return None;
         }
-        let grows = |it: &ProposalState| it.growth() > 0 || needed_by(&it.parent, it.next()) > 0;
+        let grows = |it: &ProposalState| it.growth() > 0 || it.next.needed(&it.parent) > 0;
         self.proposal_of(vote.committee, &vote.id).filter(|it| grows(it) && !it.is_waiting())
     }
 
     pub(super) fn check_share_of_vote(&self, vote: &Vote) -> Result<(), Refusal> {
         let Some(grown) = self.grown_by(vote) else { return Ok(()) };
-        self.check_set_aside_for_growth(grown.slot, grown.next())?;
+        self.check_set_aside_for_growth(grown.slot, &grown.next())?;
         match grown.growth() {
             0 => Ok(()),
             more => self.check_ceiling(grown.slot, more),

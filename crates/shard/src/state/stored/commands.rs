@@ -80,4 +80,5 @@ enum Command {
     /// Since version 7.
     Abandon(Vec<state::Slot>),
     Part(state::Parting),
+    ProposeInPlace(#[serde(with = "V2")] Box<Signed<Proposal>>),
 }

@@ -50,6 +50,15 @@ pub(in crate::state) enum Event {
         stolen: quorate_crypto::PublicKey,
         reporter: quorate_crypto::PublicKey,
     },
+    /// Since version 7.
+    FoldedProposal {
+        parent: u32,
+        added: Arc<[quorate_crypto::PublicKey]>,
+        id: Id,
+        #[serde(with = "V1")]
+        outcome: Outcome,
+        alarm: Option<RaisedAlarm>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -17,6 +17,8 @@ pub(in crate::state) struct Added {
     pub has_lost_logs: bool,
     /// The ledger's length at the log's first entry of this version.
     pub ledger_length_before: u64,
+    /// Empty but in a checkpoint.
+    pub folded: Vec<super::folded::Siblings>,
     pub cut_short: crate::state::reports::CutShort,
     pub abandoned: crate::state::abandoned::Abandoned,
     /// While proving is open, how soon the last proved link of each committee can have run.
@@ -35,5 +37,6 @@ pub(super) fn decode_image(bytes: &[u8]) -> Result<Image, Unreadable> {
     let (added, rest) = postcard::take_from_bytes(bytes)?;
     let mut image = v6::decode_image(rest)?;
     (image.saved.has_v7_entry, image.saved.v7) = (true, added);
+    super::folded::put_back(&mut image.saved);
     Ok(image)
 }

@@ -98,7 +98,7 @@ impl<'a> Lists<'a> {
             }
             let (committee, to) = (proposal.parent.committee(), self.concerned(&keys, proposal));
             lines.extend(self.debt(committee, Owed::proposals_from(serial.0), to));
-            if let Some(&position) = unwitnessed.get(&proposal.next().hash()) {
+            if let Some(&position) = unwitnessed.get(&proposal.next.hash()) {
                 lines.extend(self.unwitnessed_rotation(&keys, proposal, position));
             }
         }
