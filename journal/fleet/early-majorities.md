@@ -94,3 +94,4 @@ A second model read that change, and found it as strict.
 Two things are left. An empty replica that only knows a term counts as much as one with the whole log when a rebuild chooses its nodes. That matters only if the holders outnumber the replicas and every live voter is empty.
 Sorting the other holders by what they have applied should mend it, and was not done.
 And in seeds beyond those that CI runs, the proposal just after a rebuild is refused as `interrupted`: 3 of 400 with this change, and 4 of 1,000 without, of which 367 and 383 fail in both. In those two the test signs for the generation that a fallback read shows before the shard serves, so the refusal is right.
+Before 0.9.0, seeds 189 and 383 of the first 400 failed, and a trace showed that cause in both. The test now waits until the rebuilt shard serves.

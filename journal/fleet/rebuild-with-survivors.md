@@ -39,4 +39,6 @@ The scripts are in `rebuilds.rs`, and the simulator's operator gives whichever o
 
 A review found by reading that a shard which is lost in a move can have more holders of its log than it has replicas. The command took the old voters, and then the other holders by number.
 If those were all empty, it left out the only full copy. None of 300 seeds drew that. It now takes the other holders by how much they have applied, and a unit test holds that order.
-The service still only counts the survivors in an order, so an order written by hand can choose worse. A learner that has stored more than it has applied can also rank too low.
+Until 0.9.0 the service only counted the survivors in an order, so it took one that named three learners with no history, and left out the only whole copy.
+It now demands a replica that has applied most, and one that has applied most among those with the whole history. The command puts those two first. That costs a command of 0.8.0 a refusal where it chooses worse. The test is `rebuilds::no_rebuild_leaves_out_the_only_whole_copy_for_learners`.
+A learner that has stored more than it has applied can still rank too low.

@@ -41,7 +41,7 @@ The run of 257 ms did not log its readings, so we only infer that the first two 
 | Cap the bar at 50 points over the peers | Eight false alarms in six runs on a crowded machine, and one verdict during the fault | Not taken |
 | **A gap of 18 ms between two steps ends the reading, and a short reading must have lost as much as a whole one** | 75 ms in place of 150 in the meter's test. No false alarm in six runs, as with the old rule | Chosen |
 
-The runs on the crowded machine were side by side, at loads of 60 to 118 and a twenty-fifth of the peak. There neither the old rule nor the chosen one ever called the starved node starved, so the third cause stays.
+The runs on the crowded machine were side by side, at loads of 60 to 118 and a twenty-fifth of the peak. There neither the old rule nor the chosen one ever called the starved node starved, so the third cause stayed, until [M93](bugs/m93-busy-peers-hid-a-starved-leader.md).
 
 The meter reads the scheduler, and is outside the simulator. The simulator's `Crowding` already gives the core a starved reading at any moment, with no delay.
 

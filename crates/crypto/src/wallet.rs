@@ -126,7 +126,7 @@ fn hash_struct(name: &str, fields: &[(&str, &str, &[u8])]) -> [u8; 32] {
     values.fold(Keccak256::new_with_prefix(kind), Digest::chain_update).finalize().into()
 }
 
-/// Text as it is, and anything else in hex. No two values look alike, and nothing hides or reorders text.
+/// Text as it is, and anything else in hex. No two values give the same string, and nothing reorders text.
 fn legible(bytes: &[u8]) -> Cow<'_, str> {
     let misleads = |c| {
         matches!(c, '\0'..='\x08' | '\x0b' | '\x0c' | '\x0e'..='\x1f' | '\x7f'..='\u{9f}' | '\u{ad}'
@@ -155,4 +155,12 @@ pub(crate) fn check_capitals(digits: &str) -> Result<(), KeyError> {
     let summed = String::from_iter(lower.chars().zip(hash.chars()).map(spell));
     let spellings = [digits.to_ascii_uppercase(), lower, summed];
     spellings.iter().any(|it| it == digits).then_some(()).ok_or(KeyError::Checksum)
+}
+
+#[test]
+#[should_panic(expected = "open bug M95: ")]
+fn a_wallet_is_given_no_invisible_character_as_text() {
+    for text in ["pay 1\u{200c}", "pay 1\u{200d}", "pay 1\u{e0030}"] {
+        assert!(legible(text.as_bytes()).starts_with("0x"), "open bug M95: {text:?}");
+    }
 }

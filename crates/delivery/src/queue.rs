@@ -239,6 +239,22 @@ mod tests {
         assert_eq!(queue.owed(), [json!({})]);
     }
 
+    /// Committees take turns, but a stranger can found any number.
+    #[tokio::test]
+    #[should_panic(expected = "open bug W3: ")]
+    async fn a_strangers_many_committees_keep_no_real_invitation_waiting() {
+        let mut queue = Queue::new(Vec::new());
+        for committee in (0..1000).map(|nth| format!("c{nth}")).chain(["real".into()]) {
+            queue.owe(json!({INVITED: true, "committee": committee}), None);
+        }
+        let mut ahead = 0;
+        while queue.offer().await.0["committee"] != "real" {
+            queue.settle(true);
+            ahead += 1;
+        }
+        assert!(ahead <= FLOOD, "open bug W3: {ahead} of his were paged first");
+    }
+
     #[test]
     fn no_flood_fills_the_queue_and_none_of_it_is_dropped() {
         for invited in [true, false] {

@@ -36,6 +36,8 @@ const HUNG_MS: u64 = 100;
 const LONGEST_STEP_MS: u64 = 25;
 /// With fewer requests a second than this, a node builds no backlog, and has time to be sure.
 const BUSY_RATE: u32 = 150;
+/// Beside busy peers, a node is starved once it has seemed so at this many ticks in a row.
+const STARVED_TICKS: u32 = 20;
 
 /// How a node stands beside its peers.
 #[derive(Debug, Clone, Copy)]
@@ -46,6 +48,8 @@ pub struct Comparison {
     pub sound_delay_ms: Option<u64>,
     /// It is denied CPU that it needs, and they are not.
     pub is_denied_cpu: bool,
+    /// It is denied much more than they are.
+    pub may_be_denied_cpu: bool,
     /// One of them says that it is slow.
     pub is_any_slow: bool,
     /// The requests a second of the shards that it leads.
@@ -76,6 +80,7 @@ pub struct Fitness {
     watched_ms: u64,
     watched_at: u64,
     is_starved: bool,
+    denied_ticks: u32,
     slow_until: u64,
     rest_ms: u64,
     worst_ms: Option<u64>,
@@ -144,7 +149,8 @@ impl Fitness {
 
     /// Whether a tick would find it starved.
     pub fn starves(&self, now: u64, peers: Comparison) -> bool {
-        peers.is_denied_cpu && (self.is_slow(now) || peers.calls_for_haste())
+        (peers.is_denied_cpu || self.denied_ticks >= STARVED_TICKS)
+            && (self.is_slow(now) || peers.calls_for_haste())
     }
 
     /// Call this at every step. It says whether it is time to ask [`Self::hangs`].
@@ -169,6 +175,8 @@ impl Fitness {
 
     /// Call this ten times a second.
     pub fn tick(&mut self, now: u64, peers: Comparison) {
+        self.denied_ticks =
+            u32::from(peers.may_be_denied_cpu) * self.denied_ticks.saturating_add(1);
         let (starves, hangs) = (self.starves(now, peers), self.hangs(peers));
         self.is_starved = starves || self.is_starved && self.is_slow(now);
         let search_ms = self.searches.front().map(|since| now - since);

@@ -480,6 +480,39 @@ fn so_is_a_damaged_entry_that_the_power_cut_itself_left_uncommitted() {
     assert!(is_mended, "open bug M86: the shard waited for an operator");
 }
 
+/// The next leader's log stays shorter than the dead one's, since nobody asks it for anything.
+#[test]
+fn a_damaged_entry_past_the_end_of_a_quiet_shards_log_is_dropped() {
+    for has_power_cut in [false, true] {
+        let mut aged = Aged::new(1);
+        let leader = aged.script.replicas(0)[0];
+        let opens = Vec::from_iter((0..8).map(|_| aged.script.decision(leader).0));
+        let Some(Request::Open(last)) = opens.last().cloned() else { panic!() };
+        aged.script.send_to_be_logged(leader, &opens, 15);
+        aged.script.world.isolate(&[leader]);
+        aged.script.world.sleep(5000);
+        aged.script.world.advance(0);
+        let ends = ALL.map(|id| {
+            aged.script.world.core(id).unwrap().replicas().next().unwrap().1.last_index()
+        });
+        aged.script.cut_power(&[leader]);
+        aged.spoil(leader, "log", last.signature.bare());
+        assert!(
+            ALL.iter().all(|id| *id == leader || ends[*id as usize] < ends[leader as usize]),
+            "{ends:?}"
+        );
+        if has_power_cut {
+            aged.script.cut_power(&aged.script.others(&[leader]));
+        }
+        aged.script.world.cuts.clear();
+        aged.script.start(&ALL);
+        aged.script.world.sleep(60_000);
+        assert!(aged.script.world.metrics(leader).unwrap().ready, "power cut: {has_power_cut}");
+        assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));
+        aged.assert_all_reads();
+    }
+}
+
 /// The abandoned disks have higher terms, and have recorded the commit of another entry in its place.
 #[test]
 fn disks_of_another_life_have_no_damaged_entry_dropped() {

@@ -17,3 +17,5 @@ Under a flood, a restart repeats the last 5 s of pages.
 
 **A second way.** The same tester had the program hang on a few alarms of a seat. One of their retries was then always due, and went before every invitation. Now an invitation has the turn after each such retry that fails.
 Putting every new invitation first would let a flood delay a seat's retry. `an_invitation_passes_alarms_that_are_refused_and_always_due` failed before.
+
+**Still open.** Committees now take turns, but a real invitation waits for one alarm of each that a stranger has founded. Nothing tells his from a real one. `a_strangers_many_committees_keep_no_real_invitation_waiting` is expected to fail.

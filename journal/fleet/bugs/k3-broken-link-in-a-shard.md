@@ -48,3 +48,8 @@ It is an ordinary handover, so no rule of consensus changed. Undoing the detour 
 
 **A handover that does not help.** The next tester found a relay that reaches too few replicas to win. The healthy leader then stopped for a second every five, for as long as the links were broken.
 A rest that doubled up to ten minutes then held back the handover that would have helped. [N9](../../consensus/bugs/n9-handover-to-a-loser.md) has the fix of both.
+
+## What stays, in tests
+
+A best log that reaches only one replica of five does not stop its shard, as we had thought: `a_shard_comes_back_from_a_power_cut_though_its_best_log_reaches_only_one_replica`.
+The wait for a dead relay is real, and `so_they_do_if_the_third_dies_before_the_second_has_caught_up` is expected to fail.

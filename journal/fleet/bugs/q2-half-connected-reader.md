@@ -31,3 +31,6 @@ While the reader is stalled, each try is a second poll of the fleet. The first r
 ## Left
 
 A neighbour does not pass the read on. By the code, reads still stall if the reader and every neighbour that it reaches all fail to hear a majority. That takes two or more half-connected nodes, and was not run.
+
+It was run for 0.9.0, with 7 to 200 witnesses. Two such nodes stall nothing for good: `a_stand_in_that_hears_no_majority_either_stops_no_reads`. From 30 nodes on, up to six of the second one's first reads failed.
+With three in a chain, the node in its middle can read nothing for as long as that lasts, but the rest of the fleet reads on. We had first let a stand-in pass the read on. That changed nothing for two nodes, and was taken out.

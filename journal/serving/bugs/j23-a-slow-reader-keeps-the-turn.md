@@ -14,3 +14,4 @@
 **Tests.** `no_credential_keeps_the_turn_from_another` failed before. `slow_readers_of_two_credentials_both_catch_up` holds the doubling.
 
 **Cost.** A stream may wait about four minutes for each hostile credential ahead of it. A reader that needs longer than that to catch up does so only once nobody else waits.
+`nor_does_it_keep_another_waiting` shows a wait of 21 s, and is expected to fail.

@@ -31,6 +31,11 @@ pub(super) fn check(
             || roster.node(*node).is_some() && !gone.contains(node) && reached.contains_key(node)
     };
     let log = if survivors.is_empty() { new.lineage } else { old.log() };
+    let better_copy = (0..wanted.min(2)).find_map(|measure| {
+        let worth = |node: &NodeId| reached[node].report.worth_of(shard)[measure];
+        let kept = survivors.intersection(&voters).map(|it| worth(it)).max();
+        survivors.iter().find(|it| Some(worth(it)) > kept)
+    });
     Err(if new.lineage != old.lineage + 1 {
         format!("the next lineage of shard {shard} is {}", old.lineage + 1)
     } else if !losses.includes(shard, old.lineage) {
@@ -43,6 +48,11 @@ pub(super) fn check(
         format!(
             "the nodes that still hold the log of shard {shard} are {survivors:?}, and this order \
              does not fit that; make it again with `quorate fleet rebuild` of the nodes' release"
+        )
+    } else if let Some(node) = better_copy {
+        format!(
+            "of the nodes that still hold the log of shard {shard}, this order leaves out node {node}, \
+             which has more of it; make it again with `quorate fleet rebuild` of the nodes' release"
         )
     } else {
         return Ok(());

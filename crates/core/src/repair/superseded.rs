@@ -7,6 +7,8 @@
 //! After a power cut no voter is sure until this replica has voted. But a commit that a disk has recorded stays
 //! true within its life of the log. So that record will do, if all that this replica has claimed is from before
 //! it in the same life. An old disk of another life says nothing of these entries.
+//!
+//! The record need not reach the entry's index, which a quiet shard may never do: terms do not fall along a log.
 
 use super::Repairs;
 use super::claims::recorded;
@@ -29,10 +31,13 @@ pub(super) fn finality_of(
     if host.level < LEVEL || host.disk.store.withholds(group.id()) {
         return Ok(None);
     }
-    if local.raft().is_sure() {
-        return Ok((index <= local.raft().commit_index()).then_some(Finality::Sure));
+    if local.raft().is_sure() && index <= local.raft().commit_index() {
+        return Ok(Some(Finality::Sure));
     }
     let committed = recorded(group, host).claims.committed();
+    if index > committed.index && committed.term > 0 {
+        return Ok(Some(Finality::RecordedEarlierIn(committed.term)));
+    }
     let is_committed = index <= shared_with(group, host, shards, committed)?;
     Ok(is_committed.then_some(Finality::RecordedIn(committed.term)))
 }
@@ -52,9 +57,11 @@ impl Repairs {
                     host.witness.is_sure(group.shard)
                         && host.witness.placement(group.shard).voters.contains(&voter)
                 }
-                Finality::RecordedIn(term) => [own_term, claims.latest().term]
-                    .iter()
-                    .all(|own| term > *own && follows_in_one_life(term, *own)),
+                Finality::RecordedIn(term) | Finality::RecordedEarlierIn(term) => {
+                    [own_term, claims.latest().term]
+                        .iter()
+                        .all(|own| term > *own && follows_in_one_life(term, *own))
+                }
             };
             let settled = claims.committed().index.max(store.checkpoint_index(id).unwrap_or(0));
             if is_heeded

@@ -10,11 +10,20 @@ impl NodeReport {
     pub fn holds_log_of(&self, shard: ShardId) -> bool {
         self.replicas.iter().any(|it| it.shard == shard && it.term > 0)
     }
+
+    /// How good its copy of `shard` is: by how far it has come, and by that if it has the history too.
+    /// A rebuild must keep a best copy by each measure, as far as it has places.
+    pub fn worth_of(&self, shard: ShardId) -> [u64; 2] {
+        let replica = self.replicas.iter().find(|it| it.shard == shard);
+        replica
+            .map_or([0; 2], |it| [it.applied, if it.entries_to_copy == 0 { it.applied } else { 0 }])
+    }
 }
 
 impl FleetView {
     /// The nodes that hold what is left of a lost shard: its last voters, and then those that have
-    /// applied most. A rebuild must name as many of them as it has room for.
+    /// applied most. A rebuild must name as many of them as it has room for. If that is not all, the
+    /// [best copies](NodeReport::worth_of) come first.
     pub fn survivors(&self, shard: ShardId) -> Vec<NodeId> {
         let (voters, gone) =
             (&self.network.shards[shard as usize].replicas, &self.network.written_off);
@@ -24,6 +33,14 @@ impl FleetView {
             let replicas = report.replicas.iter().filter(|it| it.shard == shard);
             (!voters.contains(&report.node), Reverse(replicas.map(|it| it.applied).max()))
         });
+        let left = self.network.nodes.iter().filter(|it| !gone.contains(&it.id)).count();
+        if holders.len() > left.min(self.network.replicas as usize) {
+            for measure in [1, 0] {
+                let best = (0..holders.len())
+                    .min_by_key(|at| Reverse(holders[*at].worth_of(shard)[measure]));
+                holders[..=best.expect("there is a holder")].rotate_right(1);
+            }
+        }
         holders.iter().map(|it| it.node).collect()
     }
 
@@ -83,6 +100,6 @@ mod tests {
             on_hold: false,
             unvouched: Vec::new(),
         };
-        assert_eq!(fleet.survivors(0), [2, 5, 3, 4]);
+        assert_eq!(fleet.survivors(0), [5, 2, 3, 4]);
     }
 }

@@ -5,6 +5,7 @@ use super::{Clocks, ShardState};
 use quorate_protocol::Millis;
 use quorate_protocol::dating::{DateOffset, Dating};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// The table gains a row whenever the date less the uptime has moved by more than this.
 const STEP_MS: i64 = 1000;
@@ -20,8 +21,24 @@ pub(super) struct Dates {
     trusted_until_ms: Millis,
 }
 
+/// What rows have lost by merging, by the uptime at which each begins.
+pub(super) type Merged = BTreeMap<Millis, Peak>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Peak {
+    /// The highest offset of those that became one.
+    offset_ms: i64,
+    /// Whether the offset fell among them.
+    has_fallen: bool,
+}
+
+/// Less is the count's own noise.
+fn is_fall(from_ms: i64, to_ms: i64) -> bool {
+    from_ms > to_ms.saturating_add_unsigned(Dating::SLACK_MS + Dating::SPREAD_MS)
+}
+
 impl Dates {
-    fn note(&mut self, date_ms: Millis) {
+    fn note(&mut self, date_ms: Millis, merged: Option<&mut Merged>) {
         let rows = &mut self.rows;
         let offset_ms = date_ms.checked_signed_diff(self.uptime_ms).unwrap_or(i64::MAX);
         if rows.last().is_none_or(|(_, last)| last.abs_diff(offset_ms) > STEP_MS as u64) {
@@ -30,8 +47,44 @@ impl Dates {
         if rows.len() > MAX_ROWS {
             let closest = (1..MAX_ROWS).min_by_key(|at| rows[*at].1.abs_diff(rows[at - 1].1));
             let at = closest.expect("it has many rows");
-            rows[at - 1].1 = rows[at - 1].1.min(rows.remove(at).1);
+            let (first, second) = (rows[at - 1], rows.remove(at));
+            rows[at - 1].1 = first.1.min(second.1);
+            let Some(merged) = merged else { return };
+            let [one, other] = [first, second].map(|(uptime_ms, offset_ms)| {
+                let peak = merged.get(&uptime_ms).copied();
+                let peak = peak.unwrap_or(Peak { offset_ms, has_fallen: false });
+                Peak { offset_ms: peak.offset_ms.max(offset_ms), ..peak }
+            });
+            let has_fallen = one.has_fallen || other.has_fallen || is_fall(one.offset_ms, second.1);
+            merged.insert(
+                first.0,
+                Peak { offset_ms: one.offset_ms.max(other.offset_ms), has_fallen },
+            );
+            // Several rows can begin at one uptime.
+            if rows.iter().all(|row| row.0 != second.0) {
+                merged.remove(&second.0);
+            }
         }
+    }
+
+    /// A merged row hides that some of its dates were ahead. So if they have fallen, a row of no length
+    /// comes before it, with the greatest date that it can have had.
+    fn offsets(&self, merged: &Merged, now_ms: Millis, uptime_ms: Millis) -> Vec<DateOffset> {
+        let mut offsets = Vec::new();
+        let mut end_ms = uptime_ms.max(self.uptime_ms);
+        let mut lowest_ms = now_ms.checked_signed_diff(uptime_ms).unwrap_or(i64::MAX);
+        for &(uptime_ms, offset_ms) in self.rows.iter().rev() {
+            offsets.push(DateOffset { uptime_ms, offset_ms: offset_ms - STEP_MS });
+            if let Some(peak) = merged.get(&uptime_ms)
+                && (peak.has_fallen || is_fall(peak.offset_ms, lowest_ms))
+            {
+                let offset_ms = peak.offset_ms.saturating_add_unsigned(end_ms - uptime_ms);
+                offsets.push(DateOffset { uptime_ms, offset_ms });
+            }
+            (end_ms, lowest_ms) = (uptime_ms, lowest_ms.min(offset_ms));
+        }
+        offsets.reverse();
+        offsets
     }
 }
 
@@ -53,18 +106,41 @@ impl ShardState {
             if dates.rows.is_empty() {
                 dates.trusted_until_ms = before_ms;
             }
-            dates.note(self.saved.time_ms);
+            let merged = self.saved.has_v7_entry.then_some(&mut self.saved.v7.merged_dates);
+            dates.note(self.saved.time_ms, merged);
         }
     }
 
     /// As of the moment at which the clocks were `now`.
     pub fn dating(&self, now: Clocks) -> Dating {
-        let Dates { ref rows, trusted_until_ms, .. } = self.saved.v6.dates;
-        let least = |&(uptime_ms, offset_ms): &(_, i64)| DateOffset {
-            uptime_ms,
-            offset_ms: offset_ms - STEP_MS,
-        };
-        let offsets = rows.iter().map(least).collect();
+        let dates = &self.saved.v6.dates;
+        let (offsets, trusted_until_ms) = (
+            dates.offsets(&self.saved.v7.merged_dates, now.likely_ms, now.uptime_ms),
+            dates.trusted_until_ms,
+        );
         Dating { now_ms: now.likely_ms, uptime_ms: now.uptime_ms, offsets, trusted_until_ms }
     }
+}
+
+/// Each hour of uptime ends in an outage of ten minutes. In one of them the clocks are a minute fast.
+#[test]
+fn a_full_table_forgets_no_spell_of_fast_clocks_and_invents_none() {
+    const HOUR_MS: Millis = 3_600_000;
+    let (mut dates, mut merged, mut time_ms) = (Dates::default(), Merged::new(), 1000 * HOUR_MS);
+    let mut entries = Vec::new();
+    for minute in 0..300 * 60 {
+        let error_ms = if (610..620).contains(&minute) { 60_000 } else { 0 };
+        dates.uptime_ms += 60_000;
+        time_ms += if minute % 60 == 0 { 660_000 + minute } else { 60_000 };
+        dates.note(time_ms + error_ms, Some(&mut merged));
+        entries.push((time_ms, time_ms + error_ms));
+    }
+    let (uptime_ms, offsets) = (dates.uptime_ms, dates.offsets(&merged, time_ms, dates.uptime_ms));
+    assert!(merged.len() <= MAX_ROWS);
+    let dating = Dating { now_ms: time_ms, uptime_ms, offsets, trusted_until_ms: 0 };
+    for &(true_ms, date_ms) in &entries {
+        assert!(dating.latest_date_ms(true_ms, time_ms) >= date_ms, "`--until` omits {true_ms}");
+        assert!(dating.earliest_date_ms(true_ms) <= date_ms, "`--since` omits {true_ms}");
+    }
+    assert_eq!(dating.latest_date_ms(time_ms - HOUR_MS, time_ms), time_ms - HOUR_MS);
 }

@@ -86,22 +86,39 @@ fn an_election_by_all_gets_round_a_broken_link_at_a_replica_that_kept_running() 
 #[test]
 fn two_replicas_that_kept_running_serve_without_the_third_once_their_link_is_mended() {
     for (seed, ways) in (0..4).flat_map(|it| [0..2, 0..1, 1..2].map(|ways| (it, ways))) {
-        let mut script = Script::seeded(Scenario::calm(3, 3, 1), seed);
-        let shard = script.replicas(0);
-        script.cut_power(&shard[2..]);
-        script.approved(shard[0]);
-        script.world.cuts.extend(&[(shard[0], shard[1]), (shard[1], shard[0])][ways.clone()]);
-        script.world.sleep(2000);
-        script.start(&shard[2..]);
-        script.world.sleep(8000);
-        script.cut_power(&shard[2..]);
-        script.world.sleep(3000);
-        script.world.cuts.clear();
-        script.world.sleep(10_000);
-        let open = script.sign_open(shard[0], 60_000).request;
-        let answer = script.world.call(shard[0], open);
+        let answer = open_after_a_relay_that_ran_for(8000, seed, ways.clone());
         assert!(answer.is_ok(), "seed {seed}, cut in the ways {ways:?}: {answer:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "open bug K3: ")]
+fn so_they_do_if_the_third_dies_before_the_second_has_caught_up() {
+    for relay_ms in (0..8000).step_by(250) {
+        let answer = open_after_a_relay_that_ran_for(relay_ms, 0, 0..2);
+        assert!(answer.is_ok(), "open bug K3: they wait for a relay that ran for {relay_ms} ms");
+    }
+}
+
+fn open_after_a_relay_that_ran_for(
+    relay_ms: u64,
+    seed: u64,
+    ways: std::ops::Range<usize>,
+) -> Answer {
+    let mut script = Script::seeded(Scenario::calm(3, 3, 1), seed);
+    let shard = script.replicas(0);
+    script.cut_power(&shard[2..]);
+    script.approved(shard[0]);
+    script.world.cuts.extend(&[(shard[0], shard[1]), (shard[1], shard[0])][ways]);
+    script.world.sleep(2000);
+    script.start(&shard[2..]);
+    script.world.sleep(relay_ms);
+    script.cut_power(&shard[2..]);
+    script.world.sleep(3000);
+    script.world.cuts.clear();
+    script.world.sleep(10_000);
+    let open = script.sign_open(shard[0], 60_000).request;
+    script.world.call(shard[0], open)
 }
 
 /// The second replica may hear the leader and say so, though the leader does not hear it.
@@ -248,19 +265,32 @@ fn a_new_leader_does_not_ask_the_old_roster_only_through_a_founder_that_is_cut_o
 /// Six nodes cannot hear the leader. It hears their calls, so it never suspects them for long.
 #[test]
 fn a_gate_gets_past_deaf_nodes_that_the_leader_still_hears() {
+    let wait = longest_rotation_past_deaf_nodes();
+    assert!(wait < 7000, "{wait} ms");
+}
+
+#[test]
+#[should_panic(expected = "open bug M94: ")]
+fn it_does_so_before_a_request_times_out() {
+    let wait = longest_rotation_past_deaf_nodes();
+    assert!(wait < 2000, "open bug M94: a rotation took {wait} ms");
+}
+
+fn longest_rotation_past_deaf_nodes() -> u64 {
     let mut script = Script::new(Scenario { latency_ms: 40, ..Scenario::calm(11, 5, 1) });
     let (leader, deaf) = (0, [1, 2, 5, 7, 8, 10]);
     script.world.cuts.extend(deaf.map(|id| (leader, id)));
     for (ticket, node) in (0..1000).zip(deaf.into_iter().cycle()) {
         script.world.submit_after(50 * ticket, node, ticket, script.reading());
     }
+    let mut longest = 0;
     for _ in 0..6 {
         let start = script.world.now();
         script.rotate(leader);
-        let wait = script.world.now() - start;
-        assert!(wait < 7000, "{wait} ms");
+        longest = longest.max(script.world.now() - start);
     }
     assert_eq!(script.winner(), leader);
+    longest
 }
 
 /// The replica that brings the unsure one's polls reaches too few others to win, until a link is mended.
@@ -311,4 +341,23 @@ fn handovers_to_a_preferred_leader_that_loses_become_rare() {
     script.world.sleep(100_000);
     let stalls = script.stalls_in(100);
     assert!(stalls <= 2, "it lost its leader {stalls} times in 100 s");
+}
+
+/// Four replicas of five reach each other, and one of them reaches the fifth. Entries take no detour.
+#[test]
+fn a_shard_comes_back_from_a_power_cut_though_its_best_log_reaches_only_one_replica() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let shard = script.replicas(0);
+    let open = script.sign_open(shard[0], 60_000).request;
+    script.send_to_be_logged(shard[0], &[open], 0);
+    script.world.isolate(&shard[..1]);
+    script.world.sleep(100);
+    script.cut_power(&shard);
+    script.world.cuts.clear();
+    script.world.cuts.extend(shard[2..].iter().flat_map(|id| [(shard[0], *id), (*id, shard[0])]));
+    script.start(&shard);
+    script.world.sleep(60_000);
+    let open = script.sign_open(shard[2], 60_000).request;
+    let answer = script.world.call(shard[2], open);
+    assert!(answer.is_ok(), "{answer:?}");
 }

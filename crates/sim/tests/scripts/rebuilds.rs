@@ -182,3 +182,31 @@ fn a_rebuild_waits_for_a_survivor_that_was_removed_until_it_is_back_or_written_o
         }
     }
 }
+
+/// A move has given the shard three learners, which never get its history.
+#[test]
+fn no_rebuild_leaves_out_the_only_whole_copy_for_learners() {
+    let mut scenario = Scenario::calm(15, 3, 1);
+    (scenario.tuning.checkpoint_ms, scenario.tuning.consensus.tail_bytes) = (300, 0);
+    scenario.tuning.spare_log_bytes = 0;
+    let mut script = Script::new(scenario);
+    let (old, approved) = (script.replicas(ASKED), script.approved(ASKED));
+    script.world.sleep(2000);
+    script.world.lost_pieces = 1.0;
+    let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: old.clone() };
+    script.order(ASKED, removal).unwrap();
+    script.await_that("it has three learners", |it| it.fleet(ASKED).survivors(0).len() == 6);
+    script.world.sleep(2000);
+    script.destroy(&old[1..]);
+
+    let mut learners = script.fleet(ASKED).survivors(0);
+    learners.retain(|id| *id != old[0]);
+    let order = script.fleet(ASKED).rebuild(0, learners);
+    let refusal = script.order(ASKED, order).unwrap_err().to_string();
+    assert!(refusal.contains(&format!("leaves out node {}", old[0])), "{refusal}");
+
+    let fleet = script.fleet(ASKED);
+    script.order(ASKED, fleet.rebuild(0, fleet.survivors(0)[..3].into())).unwrap();
+    script.world.lost_pieces = 0.0;
+    assert_eq!(script.certify(ASKED, &approved), Ok(Outcome::Approved));
+}

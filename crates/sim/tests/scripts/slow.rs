@@ -80,6 +80,22 @@ fn a_starved_node_leads_nothing_and_forwards_little_until_it_is_fed() {
 }
 
 #[test]
+fn beside_busy_peers_a_leader_hands_over_once_its_starvation_has_lasted() {
+    let mut script = Script::new(Scenario::calm(5, 5, 10));
+    let node = script.replicas(0)[0];
+    let waiting = |waiting| Load { running: 20, waiting };
+    script.world.ids().for_each(|id| script.world.set_load(id, waiting(25)));
+    for (percent, ms) in [(80, 1200), (25, 300)].repeat(3) {
+        script.world.set_load(node, waiting(percent));
+        script.keep_reading(node, ms);
+        assert_eq!(script.leads(node), 2, "a moment's wait moved its shards");
+    }
+    script.world.set_load(node, waiting(80));
+    script.keep_reading(node, 3000);
+    assert_eq!(script.leads(node), 0);
+}
+
+#[test]
 fn a_fleet_that_is_starved_all_over_moves_no_leader() {
     let mut script = Script::new(Scenario::calm(5, 5, 10));
     let node = script.replicas(0)[0];

@@ -40,6 +40,49 @@ fn a_stand_in_that_wins_an_election_can_bring_back_a_voter_whose_log_ends_at_its
     script.decide(voter);
 }
 
+/// The same with a wiped replica, and a voter that has not recorded the commit of that entry.
+#[test]
+fn it_can_do_so_though_the_voter_has_no_record_of_that_commit() {
+    for pause_ms in [0, 300, 600, 2000] {
+        let mut scenario = Scenario { refusals: false, ..Scenario::calm(7, 3, 1) };
+        scenario.tuning.checkpoint_ms = 300;
+        (scenario.tuning.spare_log_bytes, scenario.tuning.consensus.tail_bytes) = (0, 0);
+        let mut script = Script::new(scenario);
+        let nodes = script.replicas(0);
+        let (leader, voter, winner) = (nodes[0], nodes[1], nodes[2]);
+        script.approved(leader);
+        script.world.sleep(2000);
+        script.world.lost_pieces = 1.0;
+        script.world.machine(voter).slow_lanes_ms.insert(Lane::Background, 600_000);
+        let (open, _) = script.decision(leader);
+        script.approved(leader);
+        script.world.sleep(pause_ms);
+        script.wipe_disks(&[winner]);
+        script.send_to_be_logged(leader, &[open], 0);
+        script.start(&[winner]);
+        script.cut_power(&[voter]);
+        script.world.sleep(1000);
+
+        script.wipe_disks(&[leader]);
+        script.world.drop_frames();
+        script.world.lost_pieces = 0.0;
+        script.world.machine(voter).slow_lanes_ms.clear();
+        script.start(&nodes);
+        script.world.sleep(20);
+        let [(commit, last), (base, _)] = [voter, winner].map(|id| {
+            let (_, raft) = script.world.core(id).unwrap().replicas().next().unwrap();
+            (raft.commit_index(), raft.last_index())
+        });
+        assert!(commit < last && last == base, "{commit}, {last} and {base}");
+        script.world.sleep(30_000);
+        script.decide(voter);
+        script.world.sleep(10_000);
+        for id in nodes {
+            assert_eq!(script.world.metrics(id).unwrap().unready, None, "{pause_ms} ms, node {id}");
+        }
+    }
+}
+
 /// Both other voters need entries from before the stand-in's checkpoint, and its copy takes for ever.
 #[test]
 fn a_stand_in_that_wins_an_election_leaves_the_catching_up_to_a_whole_replica() {

@@ -68,7 +68,7 @@ pub enum Supply {
     Absent,
     /// Its own copy is damaged too.
     Damaged,
-    /// Its log has another entry at that index, for good. See [`Loan::of_final_entries`].
+    /// Its log has, or may have, no place for that entry. See [`Loan::of_final_entries`].
     Superseded(Finality),
 }
 
@@ -79,6 +79,8 @@ pub enum Finality {
     Sure,
     /// Its disk, which may be an old copy, has recorded their commit in this term.
     RecordedIn(u64),
+    /// That record is of an entry before the wanted one, so no entry of an earlier term can follow it.
+    RecordedEarlierIn(u64),
 }
 
 impl Supply {
@@ -217,7 +219,8 @@ fn lend_entries(
     finality: Option<Finality>,
 ) -> Result<Supply, Error> {
     if wanted.is_empty() || !snapshot.entries.indexes.contains(&wanted.start) {
-        return Ok(Supply::Absent);
+        let past_the_end = finality.filter(|it| matches!(it, Finality::RecordedEarlierIn(_)));
+        return Ok(past_the_end.map_or(Supply::Absent, Supply::Superseded));
     }
     let place = (snapshot.group(), wanted.start);
     let entries = snapshot.read_among(wanted, STEP_BYTES as usize)?;

@@ -185,6 +185,28 @@ fn a_reader_that_hears_no_majority_stops_no_newcomers_reads() {
     }
 }
 
+/// The reader reaches only one neighbour, and that one only a bridge to the rest.
+#[test]
+fn a_stand_in_that_hears_no_majority_either_stops_no_reads() {
+    for nodes in [7, 15, 64] {
+        for (neighbour, bridge) in [(1, 2), (nodes / 2, nodes - 1), (nodes - 1, nodes / 2)] {
+            let mut world = World::founded(1, nodes, 1);
+            let head = world.rotate_and_wait(0);
+            world.set_links(move |a, b| {
+                let has = |node| [a, b].contains(&node);
+                let is_open = if has(neighbour) { has(0) || has(bridge) } else { !has(0) };
+                if is_open || a == b { Link::Open } else { Link::Cut }
+            });
+            world.run(5_000);
+            // In a large fleet it takes a while to find its bridge.
+            assert!((0..5).any(|_| world.refresh(neighbour, 0).is_some()), "{nodes} nodes");
+            for asker in [neighbour, 5].repeat(5) {
+                assert_eq!(world.refresh(asker, 0), Some(head), "node {asker} of {nodes}");
+            }
+        }
+    }
+}
+
 /// The first rotation waits for a restarted witness, which must catch up to the second.
 #[test]
 fn a_witness_catches_up_to_records_queued_behind_an_open_gate() {

@@ -26,6 +26,7 @@ pub(in crate::state) struct Added {
     pub hashes: crate::state::lineage::Hashes,
     /// By the first checkpoint of each cohort that is kept, the last outcome that was archived before it.
     pub archived_before: BTreeMap<crate::state::LogIndex, crate::state::OutcomeNumber>,
+    pub merged_dates: crate::state::dates::Merged,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {
