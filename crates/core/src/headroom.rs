@@ -59,9 +59,10 @@ impl Headroom {
         self.allowance < 5 * self.kept / 2
     }
 
-    /// What checkpoints may take. The rest is for those entries too.
-    pub fn for_checkpoints(&self) -> u64 {
-        self.allowance.saturating_sub(self.kept / 4)
+    /// What checkpoints may take. The rest is for those entries too, and only one that frees the log cuts into it.
+    pub fn for_checkpoints(&self, frees_log: bool) -> u64 {
+        let rest = if frees_log { self.kept.min(self.allowance / 2) } else { self.kept } / 4;
+        self.allowance.saturating_sub(rest)
     }
 
     pub fn is_reached(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! A full disk frees itself only by a record of the log, and takes part in a start of the fleet only by storing
 //! a promise. So the largest file is given back when the disk is down to its headroom, and lets followers take
-//! the entries by which history expires. A running node would use up any amount in time, so the small ones
+//! the entries and checkpoints by which history expires. A running node would use up any amount in time, so the small ones
 //! are given back only by a node that is starting, one at a time.
 
 use quorate_core::headroom_bytes;
@@ -20,6 +20,9 @@ pub struct Ballast {
     reserve_bytes: u64,
     /// So many files are there, by their numbers. The last is the large one.
     held: usize,
+    /// What the shards' next checkpoints need, and how much of that the large file is known to hold.
+    checkpoint_bytes: u64,
+    provided_bytes: u64,
 }
 
 /// Work that may block.
@@ -27,7 +30,13 @@ type Change = Box<dyn FnOnce() + Send>;
 
 impl Ballast {
     pub fn open(data_dir: &Path, reserve_bytes: u64) -> Self {
-        let mut this = Self { data_dir: data_dir.into(), reserve_bytes, held: 0 };
+        let mut this = Self {
+            data_dir: data_dir.into(),
+            reserve_bytes,
+            held: 0,
+            checkpoint_bytes: 0,
+            provided_bytes: 0,
+        };
         // A copy of such a file holds no room.
         let is_held = |file: &usize| fs::metadata(this.path(*file)).is_ok_and(|it| it.blocks() > 0);
         this.held = (0..=FOR_STARTS).take_while(is_held).count();
@@ -43,6 +52,16 @@ impl Ballast {
         if file < FOR_STARTS { headroom / 8 } else { 2 * headroom }
     }
 
+    /// In steps of half the headroom, which the rest of the large file has to spare.
+    fn wanted_bytes(&self) -> u64 {
+        let step = (headroom_bytes(self.reserve_bytes) / 2).max(1);
+        self.checkpoint_bytes / step * step
+    }
+
+    pub fn provide_for(&mut self, checkpoint_bytes: u64) {
+        self.checkpoint_bytes = checkpoint_bytes;
+    }
+
     /// What is to be done now. A disk that cannot say what is free stops the node elsewhere.
     pub fn tend(&mut self, is_starting: bool) -> Option<Change> {
         let space = rustix::fs::statvfs(&self.data_dir).ok()?;
@@ -53,21 +72,28 @@ impl Ballast {
         let is_needed = match self.held {
             0 => false,
             1..=FOR_STARTS => is_starting && free < self.size(0) / 2,
-            _ => free <= headroom_bytes(self.reserve_bytes) + self.size(0),
+            // A checkpoint waits with any less, and nothing else may write enough to reach the headroom.
+            _ => {
+                free <= (headroom_bytes(self.reserve_bytes) * 5 / 4 + self.checkpoint_bytes)
+                    .min(self.reserve_bytes)
+            }
         };
         if is_needed {
-            self.held -= 1;
+            (self.held, self.provided_bytes) = (self.held - 1, 0);
             let path = self.path(self.held);
             tracing::warn!(free, "the disk is full, so the node gives back room that it had held");
             return Some(Box::new(move || _ = fs::remove_file(path)));
         }
         // With less than this left, the stores begin to give up their twins.
         let spare = free.saturating_sub(self.reserve_bytes.saturating_mul(5) / 2);
-        let (path, size) = (self.path(self.held), self.size(self.held));
-        if self.held > FOR_STARTS || spare <= size {
+        let file = self.held.min(FOR_STARTS);
+        // It begins without them, so that a disk which cannot spare them still has the rest.
+        let wanted = if self.held > FOR_STARTS { self.wanted_bytes() } else { 0 };
+        let (path, size) = (self.path(file), self.size(file) + wanted);
+        if self.held > FOR_STARTS && wanted <= self.provided_bytes || spare <= size {
             return None;
         }
-        self.held += 1;
+        (self.held, self.provided_bytes) = (file + 1, wanted);
         Some(Box::new(move || {
             _ = hold(&path, size).inspect_err(|error| tracing::debug!(%error, "cannot hold room"))
         }))
@@ -80,7 +106,7 @@ fn hold(path: &Path, bytes: u64) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
         created => created?,
     }
-    let file = File::create(path)?;
+    let file = File::options().append(true).create(true).open(path)?;
     #[cfg(target_os = "linux")]
     rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes)?;
     crate::private::restrict(path)
@@ -107,4 +133,21 @@ fn a_running_node_keeps_what_its_next_starts_need_and_takes_all_back_once_there_
     assert_eq!(settle(RESERVE / 64, true), FOR_STARTS);
     assert_eq!(settle(0, true), 0);
     assert_eq!(settle(3 * RESERVE, false), FOR_STARTS + 1);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn it_grows_with_the_checkpoints_and_is_given_back_once_they_do_not_fit() {
+    const MIB: u64 = 1 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    let mut ballast = Ballast::open(dir.path(), 16 * MIB);
+    let mut held_mib = |free_mib, checkpoint_mib| {
+        ballast.provide_for(checkpoint_mib * MIB);
+        while let Some(change) = ballast.tend_with(free_mib * MIB, false) {
+            change();
+        }
+        fs::metadata(ballast.path(FOR_STARTS)).map_or(0, |it| it.blocks() * 512 / MIB)
+    };
+    let steps = [(100, 0), (100, 6), (100, 1), (9, 6), (8, 6), (100, 1)];
+    assert_eq!(steps.map(|(free, checkpoint)| held_mib(free, checkpoint)), [4, 10, 10, 10, 0, 5]);
 }

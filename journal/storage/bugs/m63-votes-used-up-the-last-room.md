@@ -29,6 +29,6 @@ Below that level a leader takes a low follower to be like itself.
 
 **Cost.** A new message between peers. While a checkpoint waits, ended items stay in memory, and an ended proposal keeps its place. An expiry that nobody asks about can come 2 s late.
 
-**What is still open.** A decision takes about 64 bytes in the archive, and is counted as 96. If the room does not hold that for all that were open, and they keep all the log that could be freed, the shard takes no decisions until it is given room.
-It now goes on reading and rotating. With the default reserve that takes over 60,000 such decisions on one node. `full_disks_free_themselves_with_no_room_to_archive_the_decisions_that_keep_their_log` is expected to fail.
-The node could hold more in `spare/` as more decisions are open, or drop old checkpoints first. Neither was built.
+**What is still open.** The node's spare room now [grows with its checkpoints](m88-a-checkpoint-waited-for-held-room.md). But a node holds none on a disk that never had 2.5 times its reserve free, and the simulator's hold none.
+If the checkpoint that would free the log does not fit there, the shard takes no decisions until it is given room. It goes on reading and rotating.
+`full_disks_free_themselves_with_no_room_to_archive_the_decisions_that_keep_their_log` is expected to fail. To drop old checkpoints first has not been tried.

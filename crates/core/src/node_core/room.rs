@@ -40,10 +40,15 @@ pub(super) fn tell_of_shortage(host: &mut Host, shards: &Shards) {
     // All may come at once, so the smallest get what there is.
     let mut sizes = Vec::from_iter(shards.iter().map(|(id, it)| (it.next_checkpoint_bytes(), *id)));
     sizes.sort_unstable();
-    let mut left = Some(host.disk.headroom.for_checkpoints());
-    sizes.retain(|(bytes, _)| {
-        left = left.and_then(|left| left.checked_sub(*bytes));
-        left.is_none()
+    let mut total = 0;
+    sizes.retain(|(bytes, shard)| {
+        let state = shards[shard].state();
+        total += bytes;
+        total
+            > host
+                .disk
+                .headroom
+                .for_checkpoints(state.open_items() == 0 && state.resident_items() > 0)
     });
     let for_checkpoints = sizes.into_iter().map(|(_, shard)| shard).collect();
     host.disk.shortage = Shortage { for_votes: host.disk.headroom.is_near(), for_checkpoints };
@@ -57,6 +62,11 @@ pub(super) fn tell_of_shortage(host: &mut Host, shards: &Shards) {
 }
 
 impl Core {
+    /// Roughly the room in which its shards could take the checkpoints that free their logs.
+    pub fn checkpoint_bytes(&self) -> u64 {
+        self.shards.values().map(|it| it.next_checkpoint_bytes()).sum()
+    }
+
     /// Whether a message of consensus may be taken. To its leader, a follower without room is silent.
     pub(super) fn has_room_for(&mut self, group: Group, body: &Body) -> bool {
         let Body::Append(append) = body else { return true };

@@ -166,6 +166,17 @@ fn full_disks_free_themselves_however_many_decisions_are_open() {
 }
 
 #[test]
+fn disks_that_are_just_above_their_headroom_take_the_small_checkpoint_that_frees_them() {
+    let (mut script, nodes @ [leader, ..]) = keeping(20_000);
+    script.open(leader, 25_000);
+    script.load_for(leader, 3);
+    script.world.sleep(2000);
+    nodes.into_iter().for_each(|node| script.set_room(node, MIB / 4 + MIB / 16));
+    script.world.sleep(100_000);
+    assert!(script.takes(leader, 10));
+}
+
+#[test]
 fn a_leader_with_no_room_for_votes_hands_over_to_a_low_disk_that_has_some() {
     let (mut script, nodes @ [leader, ..]) = keeping(40_000);
     let item = script.open(leader, 60_000);
