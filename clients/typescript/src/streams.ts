@@ -21,7 +21,7 @@ export function pinsOf({ pinned }: StreamOptions): object {
   if (all.length > 0 && all.every((it) => it instanceof Committee)) {
     return { pinned: all.map((it) => it.handle) };
   }
-  if (all.length === 1 && "genesis" in Object(pinned)) {
+  if (all.length === 1 && Object.hasOwn(pinned, "genesis")) {
     throw new Invalid("`pinned` takes each genesis under its committee's name, as { NAME: HASH }");
   }
   // JSON would leave out a genesis that is `undefined`, and so unpin its committee.

@@ -183,6 +183,45 @@ test("a report that was sent is unknown, and not invalid, if its reply does not 
   assert.equal(result.request.report.stolen, bob.publicKey);
 });
 
+test("a stranger's first epoch is read once, however often he is heard of", async (t) => {
+  const { script, committee: ours, client } = await proxied(t);
+  const theirs = await foundOn(direct);
+  let [reads, heard] = [0, 0];
+  script(`/${theirs.name}/chain`, (send) => (reads++, send()));
+  const pinned = { [theirs.name]: "1".repeat(64), [ours.name]: ours.genesis };
+  const feed = await client.feed({ fromNow: true, pinned });
+  await approved(theirs, "first", alice, bob);
+  for await (const { strangers } of feed) {
+    if (strangers.length === 0) continue;
+    if (++heard === 3) break;
+    await approved(theirs, "again", alice, bob);
+  }
+  assert.equal(reads, 1);
+});
+
+test("an owed approval of a lost committee is a gap, and stops no other", async (t) => {
+  const { script, committee: late, client } = await proxied(t);
+  const vault = await foundOn(direct);
+  const pinned = { [late.name]: late.genesis, [vault.name]: vault.genesis };
+  await approved(late, "owed", alice, bob);
+  await late.enact(successor(late.epoch, { frozen: true }), [alice, bob]);
+  const after = {};
+  for await (const { shard, bookmark, held } of await client.feed({ pinned })) {
+    after[shard] = bookmark;
+    if (held.length > 0) break;
+  }
+  script(`/${late.name}/chain`, failure("refused", "no_such_committee"));
+  await approved(vault, "due", alice, bob);
+  const strict = await client.feed({ pinned, after });
+  await assert.rejects(strict.next(), /may be missing \(loss\)/);
+  const gaps = [];
+  for await (const page of await client.feed({ pinned, after, allowGaps: true })) {
+    gaps.push(page.gap);
+    if (page.certificates[0]?.text === "due") break;
+  }
+  assert.equal(gaps[0], "loss");
+});
+
 /** Answers as the node did before a freeze, once that answer is too old to act on. */
 const frozenMeanwhile = (committee) => async (send) => {
   const answer = await send();

@@ -199,6 +199,17 @@ test("a member's present key comes before the one that she has replaced", async 
   assert.equal((await committee.reports()).keys[0].key, fresh.publicKey);
 });
 
+test("no flood in one committee pushes another's items off the list", async (t) => {
+  const [flooded, calm] = await Promise.all([1, 2].map(() => foundOn(client)));
+  const dana = await seated(t, [flooded, calm]);
+  const change = successor(await flooded.refresh(), { threshold: 3 });
+  for (let count = 0; count < 200; count++) await flooded.propose(change, alice);
+  await calm.open({ payload: "pay", reference: "w-17" }, alice);
+  await dana.tap("Waiting");
+  await dana.see("201 items.");
+  assert.equal(await dana.page.getByText("Decision w-17").count(), 1);
+});
+
 /** One private key, as a plain signer and as a passkey. */
 function twins() {
   const { privateKey: key, publicKey } = generateKeyPairSync("ec", { namedCurve: "P-256" });

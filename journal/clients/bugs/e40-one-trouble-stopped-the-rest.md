@@ -10,7 +10,7 @@
 
 **Options.** The browser could have required HTTP/2, but a script cannot choose the protocol, and the page's own server speaks HTTP/1.1.
 The tester's cure for the stranger was to list his decisions as `unpinned` and no more. But a mistyped pin looks just like a stranger, and the page would then have said "Nothing waits for you" during a takeover. So the name is told too, and the page shows it. With only one pin there is nobody else to serve, so that is still an error.
-The verdict is not remembered, since after a restore the name may be the firm's own.
+The verdict was not remembered, since after a restore the name may be the firm's own. That caused [M77](m77-a-stranger-slowed-the-others.md).
 
 **Cost.** In a browser, news takes up to a second, or 25 ms for each shard, where it came at once. Three tabs that each watch can still use all six connections.
 A committee that is pinned by genesis costs one more read of its first epoch, and a stranger's costs one for each page that it is on.

@@ -24,8 +24,31 @@ function alarmOf(item: Item): string | undefined {
 const deadlineOf = (it: Item) =>
   (it.subject === "decision" ? it.request : it.seen.proposal.body).terms.deadline_ms;
 
-/** No flood of decisions may push a takeover off the list. */
-const rankOf = (it: Item) => (it.subject === "decision" ? 2 : alarmOf(it) ? 0 : 1);
+/** When a rotation whose wait runs takes effect. */
+function effectOf(item: Item): number | undefined {
+  const lock = item.subject === "proposal" ? item.seen.lock : null;
+  return lock?.approved_ms ? lock.approved_ms + lock.delay_ms : undefined;
+}
+
+function rankOf(item: Item): number {
+  if (item.subject === "decision") return 3;
+  return effectOf(item) ? 0 : alarmOf(item) ? 1 : 2;
+}
+
+const byUrgency = (a: Item, b: Item) =>
+  rankOf(a) - rankOf(b) || (effectOf(a) ?? deadlineOf(a)) - (effectOf(b) ?? deadlineOf(b));
+
+/** Committees take turns, so that no flood in one pushes another's takeover off the list. */
+function choose(all: Item[]): Item[] {
+  const counts = new Map<string, number>();
+  const inTurns = all.sort(byUrgency).map((item) => {
+    const turn = counts.get(item.committee.name) ?? 0;
+    counts.set(item.committee.name, turn + 1);
+    return { item, turn };
+  });
+  const chosen = inTurns.sort((a, b) => a.turn - b.turn).slice(0, MOST_SHOWN);
+  return chosen.map((it) => it.item).sort(byUrgency);
+}
 
 /** It shows no part of a payload, since a part can mislead. */
 function row(item: Item): HTMLAnchorElement {
@@ -65,8 +88,7 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
   function draw() {
     // The old list stays while a new one is on its way.
     const all = [...new Map([...(lastWhole?.items ?? []), ...latest.items]).values()];
-    all.sort((a, b) => rankOf(a) - rankOf(b) || deadlineOf(a) - deadlineOf(b));
-    const [shown, { tooNew }] = [all.slice(0, MOST_SHOWN), lastWhole ?? latest];
+    const [shown, { tooNew }] = [choose(all), lastWhole ?? latest];
     const strangers = [...(lastWhole ?? latest).strangers].sort().join(", ");
     const none = strangers ? "No other committee has an item for you." : "Nothing waits for you.";
     const found = all.length > 0 ? `${count(all.length, "item")}.` : none;

@@ -11,7 +11,7 @@ use super::{FeedOptions, LOOK_EVERY_MS, Place, Wait, Word};
 use crate::{Committee, Committees, Error, Permits, Reader, Service, VerifiedCertificate};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
-use quorate_protocol::{Clearance, Failure, Millis, Name, ShardId};
+use quorate_protocol::{Clearance, Failure, Millis, Name, Refusal, ShardId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -239,17 +239,21 @@ impl Payer {
     ) -> Result<Option<Page>, Error> {
         let place = &self.places[&shard];
         let Some(&id) = place.owed.get(&name).and_then(VecDeque::front) else { return Ok(None) };
-        let (bookmark, committee) = (place.bookmark, self.committees.get(reader, name).await?);
+        let (bookmark, mut page) = (place.bookmark, Page { shard, ..Page::default() });
+        let committee = match self.committees.get(reader, name).await {
+            Err(why) if is_lost(&why) => return self.settle_as_lost(name, page),
+            found => found?,
+        };
         let head = committee.head();
         if head.config().frozen || self.silent.contains(&name) {
             match reader.service.glance(name).await {
                 Err(Error::Failure(Failure::Unknown(_))) => return Ok(None),
                 Ok(live) if live.revocation.is_some() => return Ok(None),
                 Ok(live) if head.config().frozen && live.hash == head.hash() => return Ok(None),
+                Err(why) if is_lost(&why) => return self.settle_as_lost(name, page),
                 read => read?,
             };
         }
-        let mut page = Page { shard, ..Page::default() };
         match approval(reader, &committee, id).await? {
             Ok(certificate) => {
                 let mut permits = Permits::default();
@@ -272,6 +276,17 @@ impl Payer {
             }
             Err(cause) => page.notes.gap = Some(cause),
         }
+        self.settle(name, page)
+    }
+
+    fn settle_as_lost(&mut self, name: Name, mut page: Page) -> Result<Option<Page>, Error> {
+        page.notes.gap = Some(GapCause::Loss);
+        self.settle(name, page)
+    }
+
+    /// The page tells what has become of the oldest approval that is owed to this committee.
+    fn settle(&mut self, name: Name, page: Page) -> Result<Option<Page>, Error> {
+        let shard = page.shard;
         self.pass(shard, page.notes.gap)?;
         self.silent.remove(&name);
         self.contradicted.remove(&name);
@@ -310,4 +325,9 @@ impl Payer {
         let barred = gap.filter(|it| *it != GapCause::Restart && !self.options.allow_gaps);
         barred.map_or(Ok(()), |cause| Err(Error::Gap { shard, cause }))
     }
+}
+
+/// A committee that is owed an approval has existed, so only a loss can have taken it.
+fn is_lost(why: &Error) -> bool {
+    matches!(why, Error::Failure(Failure::Refused(Refusal::NoSuchCommittee)))
 }

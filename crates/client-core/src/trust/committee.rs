@@ -124,6 +124,8 @@ pub struct Committees {
     known: Mutex<BTreeMap<Name, Committee>>,
     /// Of those whose chains are read only once the stream meets them.
     geneses: BTreeMap<Name, Hash>,
+    /// The genesis that was verified under a name in place of the pinned one. It can have thousands of signatures.
+    strangers: Mutex<BTreeMap<Name, Hash>>,
     is_closed: bool,
 }
 
@@ -138,7 +140,12 @@ impl Committees {
 
     /// Whichever committees the server shows. Never pay from these.
     pub fn any() -> Self {
-        Self { known: Mutex::default(), geneses: BTreeMap::new(), is_closed: false }
+        Self {
+            known: Mutex::default(),
+            geneses: BTreeMap::new(),
+            strangers: Mutex::default(),
+            is_closed: false,
+        }
     }
 
     /// These and no others.
@@ -188,9 +195,17 @@ impl Committees {
         if let Some(genesis) = self.geneses.get(&name)
             && !is_known
             && self.geneses.len() > 1
-            && reader.first_epoch(name).await?.genesis() != *genesis
         {
-            return Ok(None);
+            // After a restore, the name may be that of the pinned committee.
+            let stranger = lock(&self.strangers).get(&name).copied();
+            let found = match stranger {
+                Some(it) if it == reader.service.live(name).await?.genesis => it,
+                _ => reader.first_epoch(name).await?.genesis(),
+            };
+            if found != *genesis {
+                lock(&self.strangers).insert(name, found);
+                return Ok(None);
+            }
         }
         self.get(reader, name).await.map(Some)
     }

@@ -330,6 +330,10 @@ impl<'a, P: Policy> Daemon<'a, P> {
             .take_if(|it| must_wait && it.open.body.payload.0.len() > KEPT_PAYLOAD_BYTES);
         loop {
             let (place, began) = (places.take().await, Instant::now());
+            // It may have expired in the queue. A read shows that, and costs the policy nothing.
+            decision
+                .invitation
+                .take_if(|it| it.open.body.terms.deadline_ms <= quorate_client::now_ms());
             let verdict = tokio::select! {
                 biased;
                 verdict = self.judge_and_log(&decision) => verdict,

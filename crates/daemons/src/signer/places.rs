@@ -7,7 +7,7 @@
 //! A policy that reads on, and is silent for much longer than before its last answer, may be gathering
 //! lines. That earns places too.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -18,7 +18,9 @@ pub const LATELY: Duration = Duration::from_secs(3);
 
 pub struct Places {
     free: Semaphore,
-    /// When each added place lapses, the oldest first.
+    /// How long a place lasts. A corrected latency counts for those that are earned already.
+    life: Cell<Duration>,
+    /// When each added place was earned, the oldest first.
     earned: RefCell<VecDeque<Instant>>,
     most_earned: usize,
 }
@@ -26,7 +28,7 @@ pub struct Places {
 impl Places {
     pub fn new(least: usize, most: usize) -> Self {
         let most_earned = most.saturating_sub(least);
-        Self { free: Semaphore::new(least), earned: RefCell::default(), most_earned }
+        Self { free: Semaphore::new(least), life: LATELY.into(), earned: RefCell::default(), most_earned }
     }
 
     pub fn is_full(&self) -> bool {
@@ -36,7 +38,7 @@ impl Places {
     pub async fn take(&self) -> SemaphorePermit<'_> {
         loop {
             let place = self.free.acquire().await.expect("it is never closed");
-            match self.earned.borrow_mut().pop_front_if(|it| *it <= Instant::now()) {
+            match self.earned.borrow_mut().pop_front_if(|it| it.elapsed() >= self.life.get()) {
                 Some(_) => place.forget(),
                 None => return place,
             }
@@ -45,7 +47,8 @@ impl Places {
 
     pub fn earn(&self, latency: Duration) {
         let mut earned = self.earned.borrow_mut();
-        earned.push_back(Instant::now() + latency + LATELY);
+        self.life.set(latency + LATELY);
+        earned.push_back(Instant::now());
         if earned.len() > self.most_earned {
             earned.pop_front();
         } else {

@@ -136,3 +136,37 @@ fn nor_for_its_first_silence() {
     let taken = lines_taken_by_a_slow_policy_that_reads_ahead(0);
     assert!(taken < 20, "open bug E39: it has {taken} lines");
 }
+
+#[test]
+fn one_slow_start_of_a_policy_gives_no_backlog_more_places_for_good() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found calm bob.pub --threshold 1 -p bob");
+    open_many(&desk, 400);
+    let judge = "echo $id >> judged; sleep 0.1; echo $id abstain";
+    desk.write("policy", format!("sleep 25; while read -r line; do {ID}; {judge}; done"));
+    let signer = "quorate signer -p bob --long-lived --policy-timeout 1h -- sh policy > /dev/null";
+    let _signer = Running::start(&desk, signer);
+    until("it is at full speed", || desk.noted("judged").len() >= 200);
+    let urgent = desk.id("quorate decision open calm urgent -p bob");
+    let before = desk.noted("judged").len();
+    until("it has come to that", || desk.noted("judged").contains(&urgent));
+    let place = desk.noted("judged").iter().position(|it| *it == urgent).unwrap();
+    assert!(place < before + 100, "{} went first", place - before);
+}
+
+#[test]
+fn a_policy_is_not_given_what_has_expired_in_the_signers_queue() {
+    let desk = treasury(ONE_NODE);
+    let judge = "echo $id >> judged; until [ -e gate ]; do sleep 0.05; done; echo $id abstain";
+    desk.write("policy", format!("while read -r line; do {ID}; {judge}; done"));
+    let signer = "quorate signer -p bob --long-lived --policy-timeout 1h -- sh policy > /dev/null";
+    open_many(&desk, 8);
+    let _signer = Running::start(&desk, signer);
+    until("it judges", || !desk.noted("judged").is_empty());
+    let brief = desk.id("quorate decision open treasury brief --life 5s");
+    desk.exits(8, &format!("quorate decision wait treasury {brief}"), "expired");
+    let last = desk.id("quorate decision open treasury last");
+    desk.write("gate", "");
+    until("it has come to that", || desk.noted("judged").contains(&last));
+    assert!(!desk.noted("judged").contains(&brief));
+}

@@ -1,0 +1,13 @@
+# M77: A stranger's large founding slowed the other committees
+
+**Found by** a model tester, who tried the fix of [E40](e40-one-trouble-stopped-the-rest.md).
+
+**How it showed.** A stranger founded a pinned name with 999 keys, and opened three decisions a second. A TypeScript signer let 76 of 93 honest decisions expire.
+
+**Cause.** Each page and each batch that named his committee fetched and verified its founding again.
+
+**Fix.** His genesis is remembered. It is verified anew only if the live epoch names another, as it may after a restore.
+
+**Left.** Each such page still costs a read of his live epoch.
+
+**Test.** "a stranger's first epoch is read once, however often he is heard of", in [`faults.test.js`](../../../clients/typescript/test/faults.test.js), failed before.
