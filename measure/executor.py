@@ -50,10 +50,12 @@ class Executor:
     def __init__(self, cluster: LocalCluster, prefix: str, mode: str) -> None:
         self.folder = Path(tempfile.mkdtemp(dir=cluster.directory))
         command = [cluster.binary, "executor", "--state", "state", "--cluster", cluster.file]
-        command += ["--prefix", prefix, "--trust-prefix", *MODES[mode][0]]
-        # It pays a backlog only in a home that is older, and that has known no other state.
-        shutil.rmtree(cluster.directory / "executors", ignore_errors=True)
+        command += ["--prefix", prefix, "--trust-prefix"]
         env = os.environ | {"QUORATE_HOME": str(cluster.directory)}
+        # A new state pays a backlog only if it is asked to. This program pays nothing.
+        asking = [*command, "--once", "--from-start", "--", "false"]
+        subprocess.run(asking, cwd=self.folder, env=env, capture_output=True, check=False)
+        command += MODES[mode][0]
         with open(self.folder / "notes", "w") as notes:
             self.process = subprocess.Popen(command, cwd=self.folder, env=env, stderr=notes)
 

@@ -43,6 +43,10 @@ async def _live(stage: Stage, state: str, kill_after_s: float | None) -> int | N
     rmtree(cluster.beside("home") / "executors", ignore_errors=True)
     (given := cluster.beside(f"given-{start}")).touch()
     options = ["--cluster", cluster.file, "--state", cluster.beside(state), *_FOLLOWED]
+    if not cluster.beside(state).exists():
+        # A new state pays what is older only if it is asked to. This program pays nothing.
+        with suppress(CommandFailed):
+            await cluster.quorate("executor", *options, "--once", "--from-start", "--", "/bin/false")
     options += ["--long-lived", "--batches"][: stage.rng.randint(1, 2)] if long_lived else []
     options += [] if kill_after_s else ["--once"]
     program = ("/bin/sh", "-c", _LONG_LIVED if long_lived else _ONE_SHOT, given)

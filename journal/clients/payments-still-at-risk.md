@@ -1,6 +1,6 @@
 # Wrong payments that can still happen
 
-A model read this journal for what its fixes had left. [M32](bugs/m32-a-thief-was-paid-while-his-revocation-waited.md), [T1](bugs/t1-only-the-executor-held-a-leavers-approvals.md), [P13](bugs/p13-a-repeated-approval-seems-unpaid.md) and [C7](bugs/e46-a-payers-child-outlived-the-executor.md) have since been fixed. The four below have an expected-to-fail test in [`open_bugs.rs`](../../crates/quorate/tests/users/executor/open_bugs.rs). A second model accepts each pair of executions, but [names a cure](../testing/open-finds.md#fixes-that-are-left-to-try) for all four.
+A model read this journal for what its fixes had left. [M32](bugs/m32-a-thief-was-paid-while-his-revocation-waited.md), [T1](bugs/t1-only-the-executor-held-a-leavers-approvals.md), [P13](bugs/p13-a-repeated-approval-seems-unpaid.md) and [C7](bugs/e46-a-payers-child-outlived-the-executor.md) have since been fixed.
 
 ## M36: a restore loses a revocation
 
@@ -8,15 +8,11 @@ This is [fixed](bugs/m36-a-restore-lost-a-revocation.md). The rest of T15 was a 
 
 ## Y12: a machine goes back, with no restart
 
-A home and a state go back to before the executor's first run, as with a snapshot that includes memory. The machine is then exactly as it was at that first run, and the service keeps no record of payments. So it pays in both, or in neither.
-
-To refuse both, every first run would need a word from its operator. That is a way out unless the snapshot was taken after that word. It would fail each first run by the manual of 0.8.0, on the very machine that founded the committee, so we did not build it. [A restart is now noticed](bugs/y12-a-skipped-approval-was-paid.md#images).
+This is [fixed](bugs/y12-a-skipped-approval-was-paid.md#a-rollback-with-no-restart).
 
 ## P1: a killed open is repeated from another machine
 
-In one execution, an open with no reference is taken and its command is killed. In the other the command lives to print its result, and the user wants a second, equal payment. The service and the second machine see the same in both.
-
-Refusing both is a way out. It takes either a reference for every open, or a search of the whole history with a certificate for each candidate. The first fails every script that gives none. The second refuses next month's rent, and ends with the retention. Neither was built.
+The shipped clients now [refuse the second](bugs/p1-a-killed-open-is-made-twice.md#another-machine), if they can see the first.
 
 ## T14: a revoked key spoils an open decision
 

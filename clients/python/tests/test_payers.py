@@ -96,6 +96,10 @@ class Payer:
         }
         (self.folder / "home").mkdir(0o700, parents=True)
         (self.folder / "started").touch()
+        if self.is_executor:
+            # It pays only what opens after its first run.
+            first = *command[: command.index("--")], "--once", "--", "true"
+            subprocess.run(first, cwd=self.folder, env=self.env, check=True)
         self.start()
 
     def start(self):

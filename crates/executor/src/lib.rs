@@ -11,6 +11,7 @@
 //! It cannot know whether a payment that was cut short has been made. It gives that one again, so the
 //! program must act once for each id. `journal/clients/executor-machine.md` has the reasons for this design.
 
+mod blind_skips;
 pub mod machine;
 mod past;
 mod pool;

@@ -3,7 +3,7 @@
 use crate::machine::{Proven, Word};
 use crate::past::Past;
 use crate::pool::Pool;
-use crate::record::{Obstacle, Origin, ReferenceHash};
+use crate::record::{Horizon, Obstacle, Origin, ReferenceHash};
 use crate::shell::is_unanswered;
 use crate::{Halt, Host};
 use anyhow::{Result, ensure};
@@ -14,8 +14,8 @@ use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
 use quorate_protocol::reply::{GapCause, Outcome};
-use quorate_protocol::stream::Ending;
-use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal};
+use quorate_protocol::stream::{Ending, Outcomes};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal, ShardId};
 use serde_json::json;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
@@ -30,7 +30,7 @@ pub const FETCHES_AT_ONCE: usize = 64;
 /// The executor's clock may be so far behind the service's.
 const CLOCK_MARGIN: Millis = 600_000;
 
-const OLDER_THAN_HOME: &str = "it is older than this state, and than this QUORATE_HOME or the start of this machine, so an executor whose state is lost may have \
+const OLDER_THAN_STATE: &str = "it opened before this state's first run, so an executor whose state is lost may have \
      paid or skipped it. To pay all such, run once with --once --from-start. To pay none, delete the state and run \
      once with --once --from-now";
 
@@ -42,7 +42,9 @@ pub struct Unpinned;
 pub struct Prover<'a, H> {
     host: &'a H,
     pub with_certificate: bool,
-    blank_before_ms: Option<Millis>,
+    /// None for a state that was asked for.
+    horizons: Option<RefCell<HashMap<ShardId, Horizon>>>,
+    shards: u32,
     /// Each from the last live epoch that was tied to its committee's pin.
     pasts: RefCell<HashMap<Name, Arc<Past>>>,
     epochs: Cell<usize>,
@@ -63,8 +65,14 @@ struct Claim {
 }
 
 impl<'a, H: Host> Prover<'a, H> {
-    pub fn new(host: &'a H, with_certificate: bool, origin: &Origin) -> Self {
-        let Origin { upgraded_ms, blank_before_ms, .. } = *origin;
+    pub fn new(
+        host: &'a H,
+        with_certificate: bool,
+        origin: &Origin,
+        horizons: HashMap<ShardId, Horizon>,
+        shards: u32,
+    ) -> Self {
+        let Origin { upgraded_ms, is_unasked, .. } = *origin;
         let threads = thread::available_parallelism().map_or(1, |it| MOST_THREADS.min(it.get()));
         let verifier: Arc<BulkVerifier> = host.verifier();
         let verify = move |claims: Vec<Claim>| {
@@ -87,13 +95,27 @@ impl<'a, H: Host> Prover<'a, H> {
         Self {
             host,
             with_certificate,
-            blank_before_ms,
+            horizons: is_unasked.then(|| horizons.into()),
+            shards,
             pasts: RefCell::default(),
             epochs: Cell::new(0),
             words: RefCell::default(),
             times: RefCell::default(),
             pool: Pool::new(threads, verify),
         }
+    }
+
+    /// Returns its shard's horizon, if this page has set or moved that.
+    pub fn see(&self, page: &Outcomes) -> Option<Horizon> {
+        let mut horizons = self.horizons.as_ref()?.borrow_mut();
+        let horizon = Horizon::after(horizons.get(&page.shard).copied(), page);
+        (horizons.insert(page.shard, horizon) != Some(horizon)).then_some(horizon)
+    }
+
+    fn is_older_than_state(&self, certificate: &Certificate) -> bool {
+        let Some(horizons) = &self.horizons else { return false };
+        let shard = certificate.epoch.committee().shard(self.shards);
+        horizons.borrow().get(&shard).is_none_or(|it| certificate.opened_ms <= it.opened_ms)
     }
 
     /// A pin that cannot be read counts, so that its committee reports it.
@@ -241,8 +263,8 @@ impl<'a, H: Host> Prover<'a, H> {
         };
         let is_its_own = certificate.open.body.id() == id;
         ensure!(is_its_own, Halt::Unverified("its request has another id".into()));
-        let is_older = self.blank_before_ms.is_some_and(|it| certificate.opened_ms < it);
-        ensure!(!is_older, Halt::Usage(OLDER_THAN_HOME.into()));
+        let is_older = self.is_older_than_state(&certificate);
+        ensure!(!is_older, Halt::Usage(OLDER_THAN_STATE.into()));
         let (client, receipt) = (self.host.client(), &certificate.receipt);
         let unproven = |why| match why {
             ChainError::Failure(why) => why.into(),
@@ -298,5 +320,5 @@ fn proven<H: Host>(
     let inferred = past.unmarked_incident(certificate, is_inherited);
     let hold = inferred.into_iter().chain(past.revocation(certificate)).max_by_key(|it| it.since);
     let reference = ReferenceHash::of(live.committee(), &certificate.open.body.reference);
-    Proven { line: quorate_programs::one_line(line), hold, reference }
+    Proven { line: quorate_programs::one_line(line), hold, reference: Some(reference) }
 }

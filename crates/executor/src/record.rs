@@ -2,10 +2,10 @@
 
 use quorate_client_core::words;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::stream::{Bookmark, Selection};
+use quorate_protocol::stream::{Bookmark, Outcomes, Selection};
 use quorate_protocol::{EpochNumber, Id, Millis, Name, Reference, ShardId};
 use serde::{Deserialize, Serialize};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fmt;
 
 /// So many of the last payments are remembered. Every command reads them all, so there is a bound.
@@ -20,6 +20,8 @@ pub enum Record {
     Origin(Origin),
     /// Each approval before it is done, has a record, or lies after its committee's `more_after`.
     Bookmark(ShardId, Box<Bookmark>),
+    /// Only a state that nobody [asked for](Origin::is_unasked) has these.
+    Horizon(ShardId, Horizon),
     /// Only format 6 writes one. The next run moves it into the shard's bookmarks.
     Floor(ShardId, Floor),
     Backlog(Name, Box<Backlog>),
@@ -39,6 +41,7 @@ pub enum Record {
 pub enum Key {
     Origin,
     Bookmark(ShardId),
+    Horizon(ShardId),
     Floor(ShardId),
     Backlog(Name),
     Waiting(u64),
@@ -58,10 +61,28 @@ pub struct Origin {
     pub from_now: bool,
     /// When it was taken over from a release that had no mark for a revoked key.
     pub upgraded_ms: Option<Millis>,
-    /// Nobody asked for a new state, and its machine remembers nothing before this time. So a state
-    /// that is lost may have paid or skipped what was opened earlier.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub blank_before_ms: Option<Millis>,
+    /// Nobody asked for a new state. So one that is lost may have paid or skipped all up to its [`Horizon`]s.
+    #[serde(default)]
+    pub is_unasked: bool,
+}
+
+/// Where a shard stood at a state's first read. This machine's clock may have gone back with it, so it has no say.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Horizon {
+    newest: u64,
+    /// Nothing that had ended by then has a later date of opening.
+    pub opened_ms: Millis,
+}
+
+impl Horizon {
+    /// Fast clocks may have dated a decision after what is now the shard's time, so later pages can raise it.
+    pub fn after(known: Option<Self>, page: &Outcomes) -> Self {
+        let first = Self { newest: page.newest, opened_ms: page.bookmark.time_ms };
+        let Self { newest, opened_ms } = known.unwrap_or(first);
+        let older = page.endings.iter().filter(|it| it.number <= newest);
+        Self { newest, opened_ms: older.map(|it| it.opened_ms).fold(opened_ms, Millis::max) }
+    }
 }
 
 /// A bookmark passes over whatever was not followed, so a state serves only one choice of these.
@@ -111,7 +132,7 @@ pub struct Approval {
     pub id: Id,
     /// Stored before the program is given it. So if this is false, it never was.
     pub may_have_started: bool,
-    /// A skip needs it, and the service may have lost it by then.
+    /// A skip needs it, and the service may have lost it by then. It is absent if it is not known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<ReferenceHash>,
 }
@@ -121,9 +142,12 @@ pub struct Approval {
 pub struct ReferenceHash(Hash);
 
 impl ReferenceHash {
-    pub fn of(committee: Name, reference: &Option<Reference>) -> Option<Self> {
-        let text = format!("{committee} {}", reference.as_ref()?.as_str());
-        Some(Self(Hash::of(text.as_bytes())))
+    /// For a decision that is known to have none.
+    pub const NONE: Self = Self(Hash::ZERO);
+
+    pub fn of(committee: Name, reference: &Option<Reference>) -> Self {
+        let hash = |it: &Reference| Hash::of(format!("{committee} {}", it.as_str()).as_bytes());
+        reference.as_ref().map(hash).map_or(Self::NONE, Self)
     }
 }
 
@@ -146,6 +170,9 @@ pub struct Hold {
     /// Its shard has lost data at some time, so that epoch's number may have been given out twice.
     #[serde(default)]
     pub follows_loss: bool,
+    /// It has the reference of a skipped decision.
+    #[serde(default)]
+    pub is_for_reference: bool,
 }
 
 impl Hold {
@@ -158,7 +185,7 @@ impl Hold {
     /// For an approval that has the reference of one that was skipped. It names no epoch either.
     pub fn skipped_before() -> Self {
         let why = "its reference is that of another decision, which was skipped";
-        Self { why: why.into(), ..Self::default() }
+        Self { why: why.into(), is_for_reference: true, ..Self::default() }
     }
 
     fn names_no_epoch(&self) -> bool {
@@ -183,11 +210,29 @@ pub struct Order {
     #[serde(default)]
     pub answered: Option<Vec<Hash>>,
     /// That of a skipped decision. A restore can lose the decision, and so free its reference.
+    /// It is absent if it is not known, as in a skip by 0.8.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<ReferenceHash>,
+    /// The operator of this release was shown that its reference is that of a skipped decision.
+    #[serde(default)]
+    pub excuses_reference: bool,
 }
 
 impl Order {
+    pub fn skip(committee: Name, id: Id, reference: Option<ReferenceHash>, at_ms: Millis) -> Self {
+        let (ruling, excused, answered) = (Ruling::Skipped, None, None);
+        Self {
+            committee,
+            id,
+            ruling,
+            at_ms,
+            excused,
+            answered,
+            reference,
+            excuses_reference: false,
+        }
+    }
+
     /// A release that also answers the `hold` which its operator was shown. A restore may have lost that hold's
     /// epoch, or the shard's time may have been set back, and the release would then never reach it.
     pub fn answering(mut self, hold: &Hold) -> Self {
@@ -195,6 +240,7 @@ impl Order {
             (*epoch, self.at_ms) = (hold.since.max(*epoch), hold.since_ms.max(self.at_ms));
             self.excused.iter_mut().for_each(|keys| keys.extend(&hold.revoked));
             self.answered.iter_mut().for_each(|epochs| epochs.extend(hold.since_hash));
+            self.excuses_reference = hold.is_for_reference;
             // That hold spoke of no revoked key, so its release excuses none.
             if hold.names_no_epoch() {
                 *epoch = hold.since;
@@ -209,12 +255,24 @@ impl Order {
 pub struct Rulings {
     by_id: HashMap<Id, Vec<Order>>,
     skipped: HashSet<ReferenceHash>,
+    /// The skipped decisions whose references are not known.
+    blind: BTreeSet<(Name, Id)>,
 }
 
 impl Rulings {
     pub fn add(&mut self, order: Order) {
-        self.skipped.extend(order.reference);
-        self.by_id.entry(order.id).or_default().push(order);
+        let Order { committee, id, reference, .. } = order;
+        self.skipped.extend(reference.filter(|it| *it != ReferenceHash::NONE));
+        self.by_id.entry(id).or_default().push(order);
+        match self.skips(id) && !self.any(id, |it| it.reference.is_some()) {
+            true => self.blind.insert((committee, id)),
+            false => self.blind.remove(&(committee, id)),
+        };
+    }
+
+    /// Any approval of their committees may have the reference of one of these.
+    pub fn blind_skips(&self) -> impl Iterator<Item = (Name, Id)> {
+        self.blind.iter().copied()
     }
 
     fn any(&self, id: Id, test: impl Fn(&Order) -> bool) -> bool {
@@ -237,6 +295,7 @@ impl Rulings {
         self.any(id, |it| {
             matches!(it.ruling, Ruling::ReleasedIn(epoch) if epoch >= hold.since)
                 && it.at_ms >= hold.since_ms
+                && (it.excuses_reference || !hold.is_for_reference)
                 && it.excused.as_ref().is_none_or(covers)
                 && match &it.answered {
                     // A hold without a hash is made anew before anything is paid.
@@ -275,6 +334,7 @@ impl Record {
         match self {
             Self::Origin(_) => Key::Origin,
             Self::Bookmark(shard, _) => Key::Bookmark(*shard),
+            Self::Horizon(shard, _) => Key::Horizon(*shard),
             Self::Floor(shard, _) => Key::Floor(*shard),
             Self::Backlog(committee, _) => Key::Backlog(*committee),
             Self::Waiting(approval) => Key::Waiting(approval.number),
@@ -293,6 +353,7 @@ impl fmt::Display for Key {
         match self {
             Self::Origin => f.write_str("origin"),
             Self::Bookmark(shard) => write!(f, "bookmark {shard}"),
+            Self::Horizon(shard) => write!(f, "horizon {shard}"),
             Self::Floor(shard) => write!(f, "floor {shard}"),
             Self::Backlog(committee) => write!(f, "backlog {committee}"),
             Self::Waiting(number) => write!(f, "waiting {number:016x}"),

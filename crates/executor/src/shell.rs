@@ -1,11 +1,11 @@
 //! Does what the [`Machine`] asks, on one thread, and tells it the results.
 
-use crate::Halt;
 use crate::machine::{Answer, Census, Effect, Machine, Proven, Rules, Stay, Trouble, Word};
 use crate::program::Program;
 use crate::prover::{FETCHES_AT_ONCE, Prover, Unpinned};
-use crate::record::{Approval, Changes, Followed, Order, Origin, Record};
+use crate::record::{Approval, Changes, Followed, Horizon, Order, Origin, Record};
 use crate::store::{Location, Stays, Store};
+use crate::{Halt, blind_skips};
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use futures_util::future::{LocalBoxFuture, join_all};
 use futures_util::stream::{self, FuturesUnordered};
@@ -34,6 +34,8 @@ const GRACE: Duration = Duration::from_secs(5);
 const LAST_MINUTE: Duration = Duration::from_secs(60);
 /// How long after its state was made `--from-now` may still find a shard's place, and that be no gap.
 const NOW_LASTS: Duration = Duration::from_secs(5);
+/// How long a start waits for the reference of a skipped decision.
+const GLANCE: Duration = Duration::from_secs(2);
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 /// The committees of one shard that are proved or read again together. A shard that is away has only its own.
 const TASKS_PER_SHARD: usize = 64;
@@ -83,6 +85,7 @@ pub struct Executor {
     options: Options,
     origin: Origin,
     is_new: bool,
+    horizons: HashMap<ShardId, Horizon>,
     /// With a leave to pass gaps: the approvals that are held, which the service may have lost.
     doubted: Vec<Approval>,
     machine: Machine,
@@ -93,6 +96,8 @@ pub struct Executor {
 
 enum Event {
     Saved(Vec<Stay>, Result<Vec<Order>>),
+    /// Skips whose references were learned, and the proofs that have waited for that.
+    Skips(Result<Vec<Order>>, Box<Event>),
     Word(Name, Result<Word>),
     Reread(Name, Result<Box<Outcomes>>),
     Proofs(Name, Vec<Id>, Result<(Word, Vec<Result<Proven>>)>),
@@ -104,39 +109,50 @@ impl Executor {
     /// `guard` starts a process that calls [`quorate_programs::stand_guard`]. That shares the state's
     /// lock, so no other executor starts while one of this one's programs could still pay.
     ///
-    /// A new state pays nothing that was opened before `blank_before_ms`. Without that and without
+    /// A new state pays nothing that was opened before it, unless it `is_asked` for. With that and without
     /// `from_now`, the caller wants everything paid, and an old state loses its bound.
     pub fn open(
         state: &Location,
         options: Options,
-        blank_before_ms: Option<Millis>,
+        is_asked: bool,
         guard: Command,
     ) -> Result<Self> {
         let (lock, is_new) = (state.lock()?, !state.exists());
         let Options { follows, from_now, .. } = options;
-        let blank_before_ms = blank_before_ms.filter(|_| !from_now);
-        let new = Origin { follows, from_now, upgraded_ms: None, blank_before_ms };
+        let new =
+            Origin { follows, from_now, upgraded_ms: None, is_unasked: !is_asked && !from_now };
         let mut store = state.open_locked(Some(new))?;
         let (mut machine, mut origin) = (Machine::new(options.rules), None);
-        let mut doubted = Vec::new();
+        let (mut doubted, mut horizons) = (Vec::new(), HashMap::new());
         store.read(|record| match record {
             Record::Held(approval, _) if options.rules.allow_gaps => {
                 doubted.push(approval);
                 machine.load(record);
             }
             Record::Origin(stored) => origin = Some(stored),
+            Record::Horizon(shard, horizon) => _ = horizons.insert(shard, horizon),
             record => machine.load(record),
         })?;
         let other = "the state was made for another network, --committee, --prefix or --part; give each its own --state";
         let mut origin =
             origin.filter(|it| it.follows == follows).ok_or(Halt::Usage(other.into()))?;
-        if !from_now && origin.blank_before_ms.take_if(|_| blank_before_ms.is_none()).is_some() {
+        if is_asked && !from_now && std::mem::take(&mut origin.is_unasked) {
             let record = Record::Origin(origin.clone());
             let orders = store.save(vec![(record.key(), Some(record))])?;
             orders.into_iter().for_each(|it| machine.load(Record::Order(0, it)));
         }
         let (store, guard) = (Arc::new(store.into()), Guard::start(guard, Some(lock))?);
-        Ok(Self { options, origin, is_new, doubted, machine, store, stays: state.stays(), guard })
+        Ok(Self {
+            options,
+            origin,
+            is_new,
+            horizons,
+            doubted,
+            machine,
+            store,
+            stays: state.stays(),
+            guard,
+        })
     }
 
     /// Returns what is left, unless it was `stopped`. By then none of its programs runs.
@@ -146,11 +162,19 @@ impl Executor {
             opened = self.open_feed(host) => opened?,
             _ = &mut stopped => return Ok(None),
         };
-        let Self { options, origin, machine, store, stays, guard: (guard, mut guardian), .. } =
-            self;
+        let Self {
+            options,
+            origin,
+            horizons,
+            machine,
+            store,
+            stays,
+            guard: (guard, mut guardian),
+            ..
+        } = self;
         let ended = {
             let program = Program::start(options.program, options.is_long_lived, guard)?;
-            let prover = Prover::new(host, options.with_certificate, &origin);
+            let prover = Prover::new(host, options.with_certificate, &origin, horizons, shards);
             let turns = Vec::from_iter((0..shards).map(|_| Semaphore::new(TASKS_PER_SHARD)));
             let mut shell = Shell {
                 host,
@@ -170,6 +194,12 @@ impl Executor {
                 began: Instant::now(),
             };
             shell.machine.start(0);
+            // The service may lose them before anything needs them.
+            let (client, blind) =
+                (host.client().with_deadline(GLANCE), shell.machine.blind_skips());
+            let skips =
+                blind_skips::complete(&client, shell.store.clone(), blind.collect()).await?;
+            shell.machine.handle_orders(skips);
             let ended = tokio::select! {
                 ended = shell.work(feed, stopped) => ended,
                 _ = guardian.wait() => Err(anyhow!("the programs' guard has gone")),
@@ -336,6 +366,9 @@ impl<'a, H: Host> Shell<'a, H> {
                             goals.remove(&page.shard);
                         }
                         self.tell_time();
+                        if let Some(horizon) = self.prover.see(&page) {
+                            self.machine.handle_horizon(page.shard, horizon);
+                        }
                         self.machine.handle_page(page, |it| self.prover.is_chosen(it));
                     }
                     Err(why) => {
@@ -403,6 +436,10 @@ impl<'a, H: Host> Shell<'a, H> {
                     .into_iter()
                     .for_each(|it| self.host.report(Progress::Counted(it)));
             }
+            Event::Skips(skips, proofs) => {
+                self.machine.handle_orders(skips?);
+                self.handle(*proofs)?;
+            }
             Event::Word(committee, word) => {
                 let word = word.map_err(|why| self.trouble(committee, why));
                 self.machine.handle_word(committee, word);
@@ -412,9 +449,12 @@ impl<'a, H: Host> Shell<'a, H> {
                 self.machine.handle_reread(committee, page.map(|it| *it));
             }
             Event::Proofs(committee, ids, proofs) => {
+                let blind = self.machine.blind_skips().find(|it| it.0 == committee);
                 let proofs =
                     proofs.map_err(|why| self.trouble(committee, why)).map(|(word, proofs)| {
                         let judge = |(proof, id): (Result<Proven>, Id)| {
+                            let proof = proof
+                                .and_then(|it| blind.into_iter().try_fold(it, blind_skips::check));
                             proof.map_err(|why| match why_gone(&why) {
                                 Some(cause) => Trouble::Gone(cause),
                                 None => {
@@ -493,11 +533,18 @@ impl<'a, H: Host> Shell<'a, H> {
                         )
                     });
                 }
-                Effect::Prove(committee, approvals) => self.spawn(async move {
-                    let (_turn, ids) =
-                        (turn(committee).await, approvals.iter().map(|it| it.0).collect());
-                    Event::Proofs(committee, ids, prover.prove(committee, approvals).await)
-                }),
+                Effect::Prove(committee, approvals) => {
+                    let blind = self.machine.blind_skips().filter(|it| it.0 == committee).collect();
+                    let skips =
+                        blind_skips::complete(self.host.client(), self.store.clone(), blind);
+                    self.spawn(async move {
+                        let (_turn, ids) =
+                            (turn(committee).await, approvals.iter().map(|it| it.0).collect());
+                        let (skips, proofs) =
+                            (skips.await, prover.prove(committee, approvals).await);
+                        Event::Skips(skips, Event::Proofs(committee, ids, proofs).into())
+                    })
+                }
                 Effect::Start(committee, lines) => {
                     let permit = self.permits.remove(&committee).expect("a start follows a read");
                     for answer in self.program.give(lines, permit) {

@@ -1,8 +1,7 @@
 //! Finds the processes of a program in `/proc`, and kills them.
 
 use rustix::process::{
-    Pid, Resource, Rlimit, Signal, getrlimit, kill_process, kill_process_group, setrlimit,
-    test_kill_process,
+    Pid, Resource, Rlimit, Signal, kill_process, kill_process_group, setrlimit, test_kill_process,
 };
 use std::collections::HashSet;
 use std::{fs, io, thread, time::Duration};
@@ -15,10 +14,10 @@ const LAST_LOOK: Duration = Duration::from_millis(250);
 
 /// Marks this process and all its descendants with the number of a start. It does not allocate.
 ///
-/// The mark is the soft limit on file locks, which Linux keeps but does not enforce. A child that clears its
-/// environment, closes its files and founds a session still has it.
+/// The mark is the limit on file locks, which Linux keeps but does not enforce. A child that clears its
+/// environment, closes its files and founds a session still has it, and needs a privilege to raise it.
 pub fn mark(start: u64) -> io::Result<()> {
-    Ok(setrlimit(Resource::Locks, Rlimit { current: Some(start), ..getrlimit(Resource::Locks) })?)
+    Ok(setrlimit(Resource::Locks, Rlimit { current: Some(start), maximum: Some(start) })?)
 }
 
 /// Kills a process and its descendants, parents first.

@@ -25,6 +25,20 @@ A model that read the guide's warning showed this. A restore lost a skipped deci
 
 **Cost.** A committee that has fallen behind reads its feed again with proofs. A skip of a waiting approval that has no reference asks the service for up to half a second.
 
-**Left.** A skip by an earlier release names no reference until it is given again. A reference that was paid is still for the program's own record to refuse, as after any crash.
+**Left.** A reference that was paid is still for the program's own record to refuse, as after any crash.
 
 **Tests.** Both are in [`skipped_references.rs`](../../../crates/quorate/tests/users/executor/skipped_references.rs). The first was expected to fail.
+
+## Skips that lack their reference
+
+Three more cases were known from reading. A test of each then paid a skipped reference.
+
+| Case | Fix |
+|---|---|
+| Release 0.8.0 gave the skip | The executor asks the service for the reference as it starts, and again before it proves anything of that committee |
+| Release 0.8.0 queued the approval, and the service had lost it by the time of the skip | Nobody can know the reference. So the committee fails at any approval that has one, until the skip is given again with `--reference` or `--no-reference` |
+| The second approval was also held for a revoked key, and was released for that | A release excuses the reference only if its operator was shown that hold |
+
+The state now tells a decision that has no reference from one whose reference is not known.
+
+**Cost.** After the upgrade, a skip whose decision is past the retention stops its committee at the next reference, until an operator gives it again.

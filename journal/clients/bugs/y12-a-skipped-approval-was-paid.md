@@ -50,4 +50,21 @@ A model tester built a container's image with the pin in it. Each fresh containe
 
 **Cost.** A true first run needs `--once --from-start` if any approval is older than the last boot.
 
-**Test.** `a_machine_that_has_started_from_an_image_of_before_its_first_run_repeats_no_payment`. [What is left](../payments-still-at-risk.md) needs a rollback with no restart.
+**Test.** `a_machine_that_has_started_from_an_image_of_before_its_first_run_repeats_no_payment`.
+
+## A rollback with no restart
+
+A snapshot with memory puts a machine back exactly as it was before its first run. No date on that machine can tell the two runs apart, so three fixes in a row had each left a case.
+
+**Fix.** A state that nobody asked for pays nothing that opened before it first read that shard. The bound is the shard's own time, since a resumed machine's clock has gone back with it. The dating of the home and of process 1 is gone.
+
+| Option, by reading only | Why not |
+|---|---|
+| The service marks each executor's first run | An executor has no key, and may have a credential that only reads |
+| Hold each older approval, for `executor release` | Each hold is kept in memory, and a first run can meet a whole retention of them |
+
+**Cost.** Every first run that has a backlog needs `--once --from-start`, even on the machine that founded the committee. So does one whose shard is away while the first decision opens.
+
+**Left.** A state that goes back to a later copy of itself repeats what it has paid since, as after a crash. So does a command that gives `--from-start` each time. The service records no payments, so only the program's own record can refuse those.
+
+**Tests.** The last two of [`lost_states.rs`](../../../crates/quorate/tests/users/executor/lost_states.rs). The case was expected to fail. Other tests now ask for their first states.

@@ -7,12 +7,11 @@ use anyhow::{Result, ensure};
 use quorate_crypto::Hash;
 use quorate_executor::record::Followed;
 use quorate_files::Version;
-use quorate_protocol::{Millis, checked};
+use quorate_protocol::checked;
 use quorate_session::error::usage;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
 
 const FOLDER: &str = "executors";
 
@@ -29,35 +28,6 @@ pub fn note(home: &Path, state: &Path, follows: Followed) -> Result<()> {
     let text = checked::seal(&Known { version: Version, state, follows });
     let path = home.join(format!("{FOLDER}/{:.16}.json", Hash::of(text.as_bytes())));
     if path.exists() { Ok(()) } else { quorate_files::private::write_at_home(&path, text) }
-}
-
-/// The home cannot know of a state that was used before this.
-///
-/// That is when it was first used, which its own folder does not tell, since that may be a bare mount
-/// point. But it is no earlier than the start of this machine or container, which may be from an image.
-pub fn kept_since_ms(home: &Path) -> Result<Millis> {
-    quorate_files::private::create_at_home(&home.join(FOLDER))?;
-    // A container that shares its host's processes still gets its own copy of an image's folder by this.
-    let pins = home.join("pins");
-    _ = fs::metadata(&pins).and_then(|it| fs::set_permissions(&pins, it.permissions()));
-    // Some file systems keep no such time. The folder of pins changes only with a new network.
-    let made = ["pins", FOLDER].into_iter().flat_map(|it| fs::metadata(home.join(it)));
-    let made = made.flat_map(|it| it.created().or_else(|_| it.modified())).min();
-    let now = SystemTime::now();
-    let since = made.unwrap_or(now).max(now - age_of_process_one());
-    Ok(since.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as Millis)
-}
-
-/// As this process began. If process 1 is hidden, the age of the kernel stands in.
-fn age_of_process_one() -> Duration {
-    const MS_PER_TICK: u64 = 10;
-    const FIELDS_BEFORE_START: usize = 19;
-    let start = |process: &str| {
-        let stat = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
-        stat.rsplit(')').next()?.split_whitespace().nth(FIELDS_BEFORE_START)?.parse::<u64>().ok()
-    };
-    let [own, first] = ["self", "1"].map(|it| start(it).unwrap_or(0));
-    Duration::from_millis(MS_PER_TICK * own.saturating_sub(first))
 }
 
 /// Fails if a state has been used here for any committee that the `missing` one would pay for.

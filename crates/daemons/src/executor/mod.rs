@@ -36,7 +36,7 @@ pub struct Setup {
     /// Also pay for unpinned committees under its prefix. Whoever may found one there can then be paid.
     pub trust_prefix: bool,
     /// Make a new state although another in this home has paid for these committees, and pay what is
-    /// older than this home. The new one knows of no payment and no skip.
+    /// older than it. The new one knows of no payment and no skip.
     pub may_follow_another: bool,
 }
 
@@ -79,9 +79,7 @@ impl<'a> PinnedExecutor<'a> {
         if !state.exists() && !may_follow_another {
             known_states::check_first(session.home(), &path, follows)?;
         }
-        let since_ms = known_states::kept_since_ms(session.home())?;
-        let blank_before_ms = (!may_follow_another).then_some(since_ms);
-        let executor = Executor::open(&state, options, blank_before_ms, guard)?;
+        let executor = Executor::open(&state, options, may_follow_another, guard)?;
         known_states::note(session.home(), &path, follows)?;
         Ok(Self { executor, host })
     }

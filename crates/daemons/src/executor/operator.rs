@@ -51,6 +51,8 @@ impl<'a> Operator<'a> {
             return Ok(held);
         };
         let known = held.into_iter().chain(own.iter().flat_map(|it| &it.waiting).map(|it| it.id));
+        let known =
+            known.chain(overview.blind_skips().filter(|it| it.0 == committee).map(|it| it.1));
         match Vec::from_iter(known.filter(|id| prefix.starts(*id)))[..] {
             [id] => {
                 let whole = || format!("to mean the one in this state, give its whole id, {id}");
@@ -105,7 +107,16 @@ impl<'a> Operator<'a> {
             let (oldest, captured) = (past.oldest().clone(), certificate.epoch.number());
             past.0.extend(session.ancestors(oldest, captured).await?);
             let answered = Some(past.grounds_for_holding(&certificate));
-            let order = Order { committee, id, ruling, at_ms, excused, answered, reference: None };
+            let order = Order {
+                committee,
+                id,
+                ruling,
+                at_ms,
+                excused,
+                answered,
+                reference: None,
+                excuses_reference: false,
+            };
             orders.push(held.get(&id).into_iter().fold(order, |order, hold| order.answering(hold)));
         }
         Ok(orders)
@@ -115,8 +126,9 @@ impl<'a> Operator<'a> {
     pub async fn draft_skips(&self, committee: Name, ids: Vec<Id>) -> Result<Vec<Order>> {
         let own = self.overview.committees.get(&committee).into_iter();
         let known = own.flat_map(|it| it.held.iter().map(|(it, _)| it).chain(&it.waiting));
-        let known = BTreeMap::from_iter(known.map(|it| (it.id, it.reference)));
-        let (ruling, at_ms, mut orders) = (Ruling::Skipped, now_ms(), Vec::new());
+        let blind = self.overview.blind_skips().map(|(_, id)| (id, None));
+        let known = BTreeMap::from_iter(known.map(|it| (it.id, it.reference)).chain(blind));
+        let (at_ms, mut orders) = (now_ms(), Vec::new());
         let client = self.session.client()?;
         let mut is_away = false;
         for id in ids {
@@ -125,17 +137,16 @@ impl<'a> Operator<'a> {
                 Ok::<_, Failure>(ReferenceHash::of(committee, &view.reference))
             };
             let reference = match known.get(&id) {
-                None => ask(client).await?,
+                None => Some(ask(client).await?),
                 // An earlier release may have stored it, but a skip must work without the service.
                 Some(None) if !is_away => {
                     let asked = ask(&client.with_deadline(GLANCE)).await;
                     is_away = asked.as_ref().is_err_and(Failure::is_transient);
-                    asked.ok().flatten()
+                    asked.ok()
                 }
                 Some(stored) => *stored,
             };
-            let (excused, answered) = (None, None);
-            orders.push(Order { committee, id, ruling, at_ms, excused, answered, reference });
+            orders.push(Order::skip(committee, id, reference, at_ms));
         }
         Ok(orders)
     }
@@ -150,10 +161,11 @@ impl<'a> Operator<'a> {
     pub fn order<'b>(&'b self, orders: &'b [Order]) -> Result<Stored<'b>> {
         let (mut store, began) = (self.state.open()?, Instant::now());
         let found = store.order(orders)?;
+        let is_new = |order: &&Order| self.overview.blind_skips().all(|(_, id)| id != order.id);
         let may_be_paid =
             orders.iter().any(|it| it.ruling == Ruling::Skipped) && has_started(&found);
         Ok(Stored {
-            all_wait: found.len() >= orders.len(),
+            all_wait: found.len() >= orders.iter().filter(is_new).count(),
             may_be_paid,
             state: &self.state,
             store,

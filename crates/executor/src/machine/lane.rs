@@ -672,7 +672,7 @@ impl Lane {
         let (number, committee) = (cx.ledger.next_number(), self.committee);
         let may_have_started = cx.ledger.may_repeat(self.shard(cx), ending.id, present);
         let open = ending.proof.as_ref().map(|it| &it.open.body);
-        let reference = open.and_then(|it| ReferenceHash::of(committee, &it.reference));
+        let reference = open.map(|it| ReferenceHash::of(committee, &it.reference));
         let approval = Approval { number, committee, id: ending.id, may_have_started, reference };
         if is_withheld {
             // One that has a record was not passed over, and is only repeated.

@@ -113,6 +113,10 @@ impl Ledger {
         self.rulings.skips(id)
     }
 
+    pub fn blind_skips(&self) -> impl Iterator<Item = (Name, Id)> {
+        self.rulings.blind_skips()
+    }
+
     pub fn hold_by_reference(&self, id: Id, reference: Option<ReferenceHash>) -> Option<Hold> {
         self.rulings.hold_by_reference(id, reference)
     }

@@ -22,7 +22,7 @@ mod lane;
 mod ledger;
 mod places;
 
-use crate::record::{Changes, Floor, Hold, Key, Obstacle, Order, Record, ReferenceHash};
+use crate::record::{Changes, Floor, Hold, Horizon, Key, Obstacle, Order, Record, ReferenceHash};
 use context::{Context, Intake};
 use lane::Lane;
 use quorate_client::Bookmarks;
@@ -185,6 +185,7 @@ impl Machine {
             Record::Floor(shard, floor) => self.stored_floors.push((shard, floor)),
             Record::Origin(_)
             | Record::Bookmark(..)
+            | Record::Horizon(..)
             | Record::Held(..)
             | Record::Served(_)
             | Record::Rewound(..)
@@ -243,6 +244,11 @@ impl Machine {
         if self.full_since.is_some_and(|since| now >= since + PATIENCE) {
             self.each_lane(Lane::shed);
         }
+    }
+
+    /// It is saved no later than the bookmark of the next page.
+    pub fn handle_horizon(&mut self, shard: ShardId, horizon: Horizon) {
+        self.cx.ledger.put(Record::Horizon(shard, horizon));
     }
 
     /// Whether to read another page of the feed.
@@ -363,6 +369,16 @@ impl Machine {
 
     pub fn bookmarks(&self) -> &Bookmarks {
         self.cx.ledger.bookmarks()
+    }
+
+    /// The skipped decisions whose references it does not know.
+    pub fn blind_skips(&self) -> impl Iterator<Item = (Name, Id)> {
+        self.cx.ledger.blind_skips()
+    }
+
+    /// For orders that the executor has stored itself. A save gives them again, which does no harm.
+    pub fn handle_orders(&mut self, orders: Vec<Order>) {
+        self.obey(orders);
     }
 
     pub fn is_failing(&self, committee: Name) -> bool {

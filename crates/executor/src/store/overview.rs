@@ -28,6 +28,7 @@ impl Overview {
         state.read(|record| match record {
             Record::Origin(origin) => *follows = Some(origin.follows),
             Record::Bookmark(..)
+            | Record::Horizon(..)
             | Record::Floor(..)
             | Record::Served(_)
             | Record::Rewound(..)
@@ -49,6 +50,10 @@ impl Overview {
             waiting.retain(|it| !rulings.skips(it.id));
         }
         Ok(overview)
+    }
+
+    pub fn blind_skips(&self) -> impl Iterator<Item = (Name, Id)> {
+        self.rulings.blind_skips()
     }
 
     pub fn skips(&self, id: Id) -> bool {

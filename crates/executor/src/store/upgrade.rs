@@ -76,7 +76,7 @@ pub fn read(location: &Location) -> Result<Option<Vec<Record>>> {
     let State { version, follows, bookmarks, committees } = read_checked(&location.given)?;
     ensure!(version == 1, "{} is of an unknown version", location.given.display());
     let upgraded_ms = Some(UNIX_EPOCH.elapsed()?.as_millis() as Millis);
-    let origin = Origin { follows, from_now: false, upgraded_ms, blank_before_ms: None };
+    let origin = Origin { follows, from_now: false, upgraded_ms, is_unasked: false };
     let mut records = vec![Record::Origin(origin)];
     records.extend(bookmarks.into_iter().map(|(shard, it)| Record::Bookmark(shard, it.into())));
     let mut number = 0;
@@ -107,6 +107,7 @@ pub fn orders(location: &Location) -> Result<impl Iterator<Item = Record> + use<
         let Orders { version, orders } = read_checked(&path)?;
         ensure!(version == 1, "{} is of an unknown version", path.display());
         all.extend(orders.into_iter().map(|(id, OldOrder { committee, verdict, at_ms })| Order {
+            excuses_reference: false,
             committee,
             id,
             ruling: verdict,

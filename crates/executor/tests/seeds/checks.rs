@@ -109,6 +109,7 @@ impl World {
         let excused =
             has_keys.then(|| Vec::from_iter(standing.map(|_| self.service.public_key(id))));
         let mut order = Order {
+            excuses_reference: false,
             committee,
             id,
             ruling,
@@ -152,6 +153,7 @@ impl World {
     pub fn skip(&mut self, id: Id) {
         let committee = self.service.approvals[&id].committee;
         self.store(Order {
+            excuses_reference: false,
             committee,
             id,
             ruling: Ruling::Skipped,

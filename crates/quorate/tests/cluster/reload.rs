@@ -57,6 +57,9 @@ fn the_token_and_the_authority_are_replaced_under_load_and_no_request_fails() {
         |line: &str| network.quorate(&format!("{line} --cluster copy/cluster.toml --yes"));
     quorate("key generate auto.key");
     quorate("committee found auto auto.pub --threshold 1 --key auto.key");
+    network.quorate(
+        "executor --state state --committee auto --once --cluster copy/cluster.toml -- true",
+    );
     let daemons = [
         Daemon::start(&network, &["signer", "--key", "auto.key", "--", "echo", "approve"]),
         Daemon::start(

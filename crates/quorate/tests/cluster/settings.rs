@@ -105,7 +105,9 @@ fn a_program_that_the_command_line_starts_keeps_its_huge_pages_and_an_idle_node_
     network.quorate("key generate ann.key");
     network.quorate("committee found till ann.pub --threshold 1 --key ann.key --yes");
     network.quorate("decision open till pay --approve --key ann.key --yes");
-    network.quorate("executor --state state --committee till --once -- cp /proc/self/status seen");
+    network.quorate(
+        "executor --state state --committee till --once --from-start -- cp /proc/self/status seen",
+    );
     let seen = network.dir.path().join("seen");
     let ours = field("/proc/self/status", "THP_enabled:");
     assert_eq!(field(seen.to_str().unwrap(), "THP_enabled:"), ours);
@@ -128,7 +130,8 @@ fn a_program_that_the_command_line_starts_keeps_huge_pages_where_it_advises_them
     network.quorate("committee found till ann.pub --threshold 1 --key ann.key --yes");
     network.quorate("decision open till pay --approve --key ann.key --yes");
     let (set_thp_disable, [on, except_advised, none]): (c_int, [c_ulong; 3]) = (41, [1, 2, 0]);
-    let executor = "executor --state state --committee till --once -- cp /proc/self/status seen";
+    let executor =
+        "executor --state state --committee till --once --from-start -- cp /proc/self/status seen";
     let script = format!("cp /proc/self/status given; QUORATE_HOME=home '{BINARY}' {executor}");
     let mut shell = std::process::Command::new("sh");
     shell.args(["-c", &script]).env("QUORATE_CLUSTER", "cluster.toml").current_dir(&network.dir);

@@ -1,6 +1,7 @@
 //! A user's desk: an empty folder, a home of its own, and the real binary on the path.
 #![allow(dead_code, reason = "each test file uses its own part")]
 
+mod states;
 mod transcript;
 
 use quorate_cluster::LocalCluster;

@@ -52,9 +52,16 @@ impl Desk {
         self.given().iter().map(|it| it["payload_text"].as_str().unwrap().into()).collect()
     }
 
-    /// The payloads that one more run pays.
+    /// The payloads that one more run pays. A first run is asked to pay from the start.
     #[track_caller]
     fn execute(&self, code: i32, options: &str, saying: &str) -> Vec<String> {
+        let is_first = !self.path("state.json").exists() && !options.contains("--from-");
+        let word = if is_first { "--from-start" } else { "" };
+        self.execute_unasked(code, &format!("{options} {word}"), saying)
+    }
+
+    #[track_caller]
+    fn execute_unasked(&self, code: i32, options: &str, saying: &str) -> Vec<String> {
         self.write("given", "");
         self.write("pay", if options.contains("--long-lived") { PAY_MANY } else { PAY });
         self.exits(code, &format!("{EXECUTOR} --once {options} -- sh pay"), saying);
@@ -142,7 +149,7 @@ fn an_executor_that_has_no_genesis_at_all_neither_succeeds_nor_is_healthy() {
 
     desk.write("notes", "");
     let command = format!("{EXECUTOR} --listen 127.0.0.1:0 -- sh pay 2> notes");
-    let _executor = Running::start(&desk, &command);
+    let _executor = Running::executor(&desk, &command);
     until("it follows", || desk.read("notes").contains("caught up"));
     let notes = desk.read("notes");
     let address = notes.split_whitespace().find(|it| it.starts_with("http://")).unwrap();
@@ -267,7 +274,7 @@ fn a_running_executor_goes_round_a_program_that_hangs_and_reports_what_it_holds(
     desk.write("pay", PAY.replace("exit 1", "exec sleep 600"));
     desk.write("given", "");
     let options = "--prefix t --trust-prefix --listen 127.0.0.1:0";
-    let _executor = Running::start(&desk, &format!("{EXECUTOR} {options} -- sh pay 2> notes"));
+    let _executor = Running::executor(&desk, &format!("{EXECUTOR} {options} -- sh pay 2> notes"));
     until("the other committee is paid", || desk.paid() == ["first"]);
     let notes = desk.read("notes");
     let address =

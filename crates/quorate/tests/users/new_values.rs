@@ -205,7 +205,7 @@ fn a_watch_a_signer_and_an_executor_go_on_past_what_they_do_not_know() {
         Running::start(&desk, "quorate signer -p bob -c newer.toml --json -- echo approve");
     let vote = signer.next();
     assert!(vote["id"] == paid && vote["action"] == "approve", "{vote}");
-    desk.ok("quorate executor --committee treasury --state state.json --once -c newer.toml -- sh -c 'cat >> given'");
+    desk.ok("quorate executor --committee treasury --state state.json --once --from-start -c newer.toml -- sh -c 'cat >> given'");
     assert!(desk.read("given").lines().map(|line| line.contains(&paid)).eq([true]));
 }
 

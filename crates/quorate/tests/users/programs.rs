@@ -37,7 +37,8 @@ fn a_long_lived_payer_that_dies_is_started_again_though_its_helper_holds_its_out
     let desk = treasury(ONE_NODE);
     let pay = r#"id=${line#*'"id":"'}; echo "${id%%'"'*}"; echo $$ >> payers"#;
     desk.write("pay", format!("{HELPER}\nwhile read -r line; do {pay}; done"));
-    let _executor = Running::start(&desk, "quorate executor --state state --long-lived -- sh pay");
+    let _executor =
+        Running::executor(&desk, "quorate executor --state state --long-lived -- sh pay");
     desk.id(APPROVED);
     until("the first is paid", || desk.noted("payers").len() == 1);
     let helper = desk.first_helper();
@@ -101,7 +102,7 @@ fn an_executor_pays_though_nobody_reads_its_notes() {
     let fill = "dd if=/dev/zero of=log bs=1 oflag=nonblock 2> /dev/null";
     let executor = "quorate executor --state state -- sh pay 2>&3";
     let script = format!("sh -c 'mkfifo log; exec 3<> log; {fill}; exec {executor}'");
-    let _executor = Running::start(&desk, &script);
+    let _executor = Running::executor(&desk, &script);
     until("it is paid", || desk.path("paid").exists());
 }
 
@@ -128,7 +129,7 @@ fn what_a_payer_leaves_in_the_background_runs_until_the_executor_ends_and_no_lon
         desk.write("helpers", "");
         desk.id(APPROVED);
         let executor = "echo $$ > pid; exec quorate executor --state state -- sh pay";
-        let _executor = Running::start(&desk, &format!("sh -c '{executor}' > /dev/null"));
+        let _executor = Running::executor(&desk, &format!("sh -c '{executor}' > /dev/null"));
         let helper = desk.first_helper();
         let status = || desk.json("quorate executor status --state state");
         until("it is done", || status()["approvals"] == serde_json::json!([]));
@@ -151,7 +152,7 @@ fn a_child_that_has_detached_itself_outlives_neither_a_skip_nor_a_killed_executo
         desk.ok("rm -f helpers detached");
         let id = desk.id(APPROVED);
         let executor = "echo $$ > pid; exec quorate executor --state state -- sh pay";
-        let _executor = Running::start(&desk, &format!("sh -c '{executor}' > /dev/null"));
+        let _executor = Running::executor(&desk, &format!("sh -c '{executor}' > /dev/null"));
         let helper = desk.first_helper();
         until("its parent has gone", || desk.path("detached").exists());
         desk.ok(&format!("id={id}; ({end}) > /dev/null 2>&1"));
@@ -167,7 +168,7 @@ fn no_payload_puts_a_character_in_a_programs_line_at_which_some_readers_end_it()
     desk.write("payload", text);
     desk.id("quorate decision open treasury --file payload --approve");
     desk.ok("quorate signer -p bob --once -- sh -c 'cat >> lines; echo approve'");
-    desk.ok("quorate executor --state state --once -- sh -c 'cat >> lines'");
+    desk.ok("quorate executor --state state --once --from-start -- sh -c 'cat >> lines'");
     assert_eq!(desk.noted("lines").len(), 2);
     for line in desk.noted("lines") {
         assert!(line.contains("caf\u{e9}\\u2028\\u2029\\u0085"), "{line}");

@@ -40,7 +40,7 @@ fn opening_again_gives_the_first_decision_even_after_a_restart() {
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
     let last = desk.json(&format!("{OPEN} --approve -p carol"));
     assert_eq!((&last["id"], &last["outcome"]), (&json!(id), &json!("approved")));
-    desk.ok("quorate executor --committee treasury --state payer.json --once -- tee -a paid");
+    desk.ok("quorate executor --committee treasury --state payer.json --once --from-start -- tee -a paid");
     let paid: Value = serde_json::from_str(&desk.read("paid")).unwrap();
     assert_eq!((&paid["id"], &paid["reference"]), (&json!(id), &json!("w/17 ü")));
 

@@ -6,7 +6,8 @@ use quorate_crypto::SecretKey;
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::*;
 
-const PAY: &str = "quorate executor --committee treasury --state state.db --once -- tee -a paid";
+const PAY: &str =
+    "quorate executor --committee treasury --state state.db --once --from-start -- tee -a paid";
 
 fn key(desk: &Desk, who: &str) -> SecretKey {
     quorate_keys::read_secret_key(desk.path(&format!("{who}.key")), || {

@@ -351,7 +351,9 @@ fn an_executor_pays_nothing_that_it_held_for_a_freeze_which_a_restore_has_lost()
     desk.json("quorate key revoke carol.pub --freeze -k alice.key -k bob.key");
     desk.json("quorate committee history treasury --times --out treasury.json");
     let executor = |options: &str| {
-        format!("quorate executor --state state.json --once --allow-gaps {options} -- touch paid")
+        format!(
+            "quorate executor --state state.json --once --from-start --allow-gaps {options} -- touch paid"
+        )
     };
     desk.exits(11, &executor(""), "frozen in epoch 3");
     let _stopper = lose_and_restore(&desk);

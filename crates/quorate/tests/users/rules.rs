@@ -46,7 +46,7 @@ fn a_signer_without_weight_and_the_executor_are_told_the_rule() {
     );
     desk.exits(0, "quorate submit vote.json", "is approved");
 
-    desk.ok("quorate executor --committee vault --state state --once -- tee -a paid");
+    desk.ok("quorate executor --committee vault --state state --once --from-start -- tee -a paid");
     for file in ["seen", "paid"] {
         let rule = |line: &str| line.parse::<Value>().unwrap()["rule"].take();
         assert_eq!(Vec::from_iter(desk.read(file).lines().map(rule)), ["small", "large"]);

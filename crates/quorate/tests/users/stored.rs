@@ -33,7 +33,7 @@ fn a_flipped_bit_in_any_file_of_a_client_is_repaired_or_refused_by_name() {
     let desk = treasury("--nodes 1 --replicas 1 --shards 2");
     let open = "quorate decision open treasury pay --approve -k alice.key -k bob.key";
     let (skipped, _waiting) = (desk.id(open), desk.id(open));
-    let executor = "quorate executor --state state.json --once --";
+    let executor = desk.asked("quorate executor --state state.json --once --");
     desk.exits(1, &format!("{executor} false"), "the program failed");
     desk.json(&format!("quorate executor skip treasury {skipped} --state state.json"));
     desk.ok(&format!("{executor} true"));

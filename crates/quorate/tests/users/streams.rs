@@ -16,7 +16,11 @@ fn approve(desk: &Desk, payload: &str) -> String {
 #[track_caller]
 fn execute(desk: &Desk, code: i32, options: &str, saying: &str) -> Vec<String> {
     desk.write("given", "");
-    desk.exits(code, &format!("{EXECUTOR} --once {options} -- sh -c 'cat >> given'"), saying);
+    desk.exits(
+        code,
+        desk.asked(&format!("{EXECUTOR} --once {options} -- sh -c 'cat >> given'")),
+        saying,
+    );
     let payload = |line| {
         serde_json::from_str::<Value>(line).unwrap()["payload_text"].as_str().unwrap().into()
     };
@@ -51,7 +55,11 @@ fn an_executor_is_given_each_approval_in_order_until_its_program_succeeds() {
     approve(&desk, "second");
     desk.json(&format!("quorate decision approve treasury {slow} -p bob"));
 
-    desk.exits(1, &format!("{EXECUTOR} --once -- sh -c '! grep -q second'"), "the program failed");
+    desk.exits(
+        1,
+        &format!("{EXECUTOR} --once --from-start -- sh -c '! grep -q second'"),
+        "the program failed",
+    );
     // It dies while its program is at work, so that decision comes again.
     desk.exits(137, &format!("{EXECUTOR} -- sh -c 'kill -9 $PPID'; exit $?"), "");
     assert_eq!(execute(&desk, 0, "", ""), ["second", "slow"]);

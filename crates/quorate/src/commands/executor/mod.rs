@@ -43,8 +43,8 @@ pub struct Args {
     // too. Turn it on when an executor takes over from another payer. See `journal/clients/executor-machine.md`.
     #[arg(long)]
     from_now: bool,
-    /// With --once, pay from the start, though an executor with another state may have paid or skipped that
-    // It replaces a lost state. It is off because the new one knows of no payment and no skip. Turn it on
+    /// With --once, also pay what is older than the state, though another executor may have paid or skipped that
+    // It pays a first backlog, or replaces a lost state. It is off because the new one knows of no payment and no skip. Turn it on
     // once the program's own record would refuse both. See
     // `journal/clients/bugs/y12-a-skipped-approval-was-paid.md`.
     #[arg(long, requires = "once", conflicts_with = "from_now")]

@@ -7,10 +7,10 @@ use crate::{edits, terminal};
 use anyhow::Result;
 use quorate_client::guards::Hindsight;
 use quorate_daemons::executor::Operator;
-use quorate_executor::record::{Obstacle, Order, Ruling};
+use quorate_executor::record::{Obstacle, Order, ReferenceHash, Ruling};
 use quorate_executor::store::{Location, Overview};
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::{Epoch, Id, Name};
+use quorate_protocol::{Epoch, Id, Name, Reference};
 use quorate_session::verified::IdPrefix;
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -23,7 +23,16 @@ pub enum Command {
     /// Have an approval paid although it is held, as for a key that was revoked
     Release(Choice),
     /// Never give an approval to the program, whether it is held, failing or yet to come
-    Skip(Choice),
+    Skip {
+        #[command(flatten)]
+        choice: Choice,
+        /// Its reference, if neither the state nor the service knows that any more
+        #[arg(long, value_name = "TEXT", value_parser = Reference::pasted, conflicts_with = "all_held")]
+        reference: Option<Reference>,
+        /// The same, for a decision that had none
+        #[arg(long, conflicts_with = "reference")]
+        no_reference: bool,
+    },
     /// Accept that the credential's scope has changed, and what it hid is passed over
     Rescope(Which),
 }
@@ -58,7 +67,11 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     match command {
         Command::Status(Which { state }) => status(session, &state),
         Command::Release(choice) => release(session, choice).await,
-        Command::Skip(choice) => skip(session, choice).await,
+        Command::Skip { choice, reference, no_reference } => {
+            let is_stated = no_reference || reference.is_some();
+            let stated = is_stated.then(|| ReferenceHash::of(choice.committee, &reference));
+            skip(session, choice, stated).await
+        }
         Command::Rescope(Which { state }) => rescope(session, &state),
     }
 }
@@ -146,7 +159,7 @@ async fn release(session: &Session, choice: Choice) -> Result<()> {
     choice.order(session, &operator, &orders)
 }
 
-async fn skip(session: &Session, choice: Choice) -> Result<()> {
+async fn skip(session: &Session, choice: Choice, stated: Option<ReferenceHash>) -> Result<()> {
     let operator = Operator::open(session, &choice.which.state)?;
     let confirm = |approvals| choice.confirm(session, "Skip for good", approvals);
     // To search a long history takes longer than a payment.
@@ -164,7 +177,9 @@ async fn skip(session: &Session, choice: Choice) -> Result<()> {
     if stay.is_none() {
         confirm(ids.len())?;
     }
-    choice.order(session, &operator, &operator.draft_skips(choice.committee, ids).await?)
+    let mut orders = operator.draft_skips(choice.committee, ids).await?;
+    orders.iter_mut().for_each(|it| it.reference = it.reference.or(stated));
+    choice.order(session, &operator, &orders)
 }
 
 fn rescope(session: &Session, path: &Path) -> Result<()> {

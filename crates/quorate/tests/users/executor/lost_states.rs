@@ -6,29 +6,29 @@ use crate::desk::{ONE_NODE, Running, treasury};
 #[test]
 fn a_missing_state_is_made_anew_only_when_asked() {
     let desk = treasury(ONE_NODE);
-    assert_eq!(desk.execute(0, "--prefix tre", ""), NOTHING);
+    assert_eq!(desk.execute_unasked(0, "--prefix tre", ""), NOTHING);
     let fraud = desk.approve("treasury", "fraud", "alice bob");
     desk.order(&format!("skip treasury {fraud}"));
     desk.ok("mkdir unmounted; mv state.json* unmounted");
     for options in ["--prefix tre", "", "--prefix t", "--committee treasury", "--part 0/2"] {
-        assert_eq!(desk.execute(2, options, "there is no state at state.json"), NOTHING);
+        assert_eq!(desk.execute_unasked(2, options, "there is no state at state.json"), NOTHING);
     }
     desk.exits(2, &format!("{EXECUTOR} --from-now -- true"), "there is no state");
     desk.ok("quorate executor --state others.db --prefix vault- --once -- true");
-    assert_eq!(desk.execute(0, "--from-start", ""), ["fraud"]);
+    assert_eq!(desk.execute_unasked(0, "--from-start", ""), ["fraud"]);
 }
 
 #[test]
 fn a_skip_is_in_the_states_own_file() {
     let desk = treasury(ONE_NODE);
     let fraud = desk.approve("treasury", "fraud", "alice bob");
-    let executor = Running::start(&desk, &format!("{EXECUTOR} -- sh -c 'touch tried; false'"));
+    let executor = Running::executor(&desk, &format!("{EXECUTOR} -- sh -c 'touch tried; false'"));
     until("it tries", || desk.path("tried").exists());
     desk.order(&format!("skip treasury {fraud}"));
     drop(executor);
     desk.ok("flock state.json.lock rm state.json-wal state.json-shm");
     desk.approve("treasury", "next", "alice bob");
-    assert_eq!(desk.execute(0, "", ""), ["next"]);
+    assert_eq!(desk.execute_unasked(0, "", ""), ["next"]);
 }
 
 /// It takes privileges to mount a file, but every system has this mount.
@@ -51,11 +51,11 @@ fn a_machine_that_has_lost_its_home_and_its_state_repeats_nothing_unless_it_is_a
         desk.ok("rm -r home state.json*");
         // A supervisor starts it again, and the state is then no longer new.
         for _ in 0..2 {
-            assert_eq!(desk.execute(2, &options, "--from-start"), NOTHING);
+            assert_eq!(desk.execute_unasked(2, &options, "--from-start"), NOTHING);
         }
-        assert_eq!(desk.execute(0, &format!("{options} --from-start"), ""), ["rent"]);
+        assert_eq!(desk.execute_unasked(0, &format!("{options} --from-start"), ""), ["rent"]);
         desk.ok("rm -r home state.json*");
-        assert_eq!(desk.execute(0, &format!("{options} --from-now"), ""), NOTHING);
+        assert_eq!(desk.execute_unasked(0, &format!("{options} --from-now"), ""), NOTHING);
     }
 }
 
@@ -67,7 +67,7 @@ fn nor_does_one_whose_home_is_a_bare_mount_point() {
     assert_eq!(desk.execute(0, "", ""), ["rent"]);
     desk.ok("rm -r home/* state.json*");
     let options = format!("--committee treasury --genesis {genesis} -c net/cluster.toml");
-    assert_eq!(desk.execute(2, &options, "--from-start"), NOTHING);
+    assert_eq!(desk.execute_unasked(2, &options, "--from-start"), NOTHING);
 }
 
 /// A new process 1 stands for a new container, or for a machine that has started from an image.
@@ -80,5 +80,32 @@ fn a_machine_that_has_started_from_an_image_of_before_its_first_run_repeats_no_p
     desk.ok("rm -r state.json* home/executors");
     let boot = "unshare --map-root-user --pid --fork --kill-child --mount-proc";
     desk.exits(2, &format!("{boot} {EXECUTOR} --once -- sh pay"), "--from-start");
+    assert_eq!(desk.paid(), ["rent"]);
+}
+
+#[test]
+fn a_running_machine_that_has_gone_back_to_before_its_first_run_repeats_no_payment() {
+    let desk = treasury(ONE_NODE);
+    assert_eq!(desk.execute_unasked(0, "", ""), NOTHING);
+    let rent = desk.approve("treasury", "rent", "alice bob");
+    assert_eq!(desk.execute_unasked(0, "", ""), ["rent"]);
+    desk.ok("rm -r state.json* home/executors");
+    assert_eq!(desk.execute_unasked(2, "", "--from-start"), NOTHING);
+    desk.approve("treasury", "wages", "alice bob");
+    assert_eq!(desk.execute_unasked(2, "", "--from-start"), NOTHING);
+    desk.order(&format!("skip treasury {rent}"));
+    assert_eq!(desk.execute_unasked(0, "", ""), ["wages"]);
+}
+
+#[cfg(feature = "outside-tools")]
+#[test]
+fn nor_if_its_clock_has_gone_back_with_it() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "rent", "alice bob");
+    assert_eq!(desk.execute(0, "", ""), ["rent"]);
+    desk.ok("rm -r state.json* home/executors");
+    let library = quorate_bench::LIBFAKETIME;
+    let slow = format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=-1h");
+    desk.exits(2, &format!("{slow} {EXECUTOR} --once -- sh pay"), "--from-start");
     assert_eq!(desk.paid(), ["rent"]);
 }

@@ -1,6 +1,6 @@
 //! Wrong payments that can still happen. `journal/clients/payments-still-at-risk.md` says why.
 
-use super::{EXECUTOR, NOTHING, PAY};
+use super::{EXECUTOR, PAY};
 use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_protocol::{Choice, Subject, Vote};
 
@@ -8,18 +8,8 @@ use quorate_protocol::{Choice, Subject, Vote};
 fn paid_by(desk: &Desk, options: &str) -> Vec<String> {
     desk.write("given", "");
     desk.write("pay", PAY);
-    desk.run(&format!("{EXECUTOR} --once {options} -- sh pay"));
+    desk.run(&format!("{EXECUTOR} --once --from-start {options} -- sh pay"));
     desk.paid()
-}
-
-#[test]
-#[should_panic(expected = "open bug Y12: ")]
-fn a_running_machine_that_has_gone_back_to_before_its_first_run_repeats_no_payment() {
-    let desk = treasury(ONE_NODE);
-    desk.approve("treasury", "rent", "alice bob");
-    assert_eq!(paid_by(&desk, ""), ["rent"]);
-    desk.ok("rm -r state.json* home/executors");
-    assert_eq!(paid_by(&desk, ""), NOTHING, "open bug Y12: it is paid again");
 }
 
 #[test]

@@ -14,7 +14,7 @@ impl Desk {
     pub(super) fn program(&self, mode: &str, body: &str) -> String {
         let answer = if mode.contains("--long-lived") { "echo $id" } else { "" };
         self.write("pay", format!("while read -r line; do {ID}\n{body}\n{answer}\ndone"));
-        format!("{EXECUTOR} {mode} -- sh pay")
+        self.asked(&format!("{EXECUTOR} {mode} -- sh pay")).into()
     }
 
     /// Starts an executor, and waits until its payment hangs two processes below its program.
@@ -87,7 +87,7 @@ fn a_single_run_that_is_stopped_does_not_say_that_it_is_done() {
     desk.approve("treasury", "first", "alice bob");
     desk.approve("treasury", "second", "alice bob");
     desk.write("pay", "kill $PPID; sleep 60");
-    desk.exits(10, &format!("{EXECUTOR} --once -- sh pay"), "run it again");
+    desk.exits(10, &format!("{EXECUTOR} --once --from-start -- sh pay"), "run it again");
     assert_eq!(desk.execute(0, "", ""), ["first", "second"]);
 }
 
@@ -124,7 +124,7 @@ fn a_program_has_its_whole_line_without_any_more_help_from_the_executor() {
     desk.flood(["large".into()], &["x".repeat(100_000)]);
     desk.write("given", "");
     desk.write("pay", "kill -STOP $PPID; timeout 20 cat > given; kill -CONT $PPID");
-    desk.ok(&format!("{EXECUTOR} --once --prefix large --trust-prefix -- sh pay"));
+    desk.ok(&format!("{EXECUTOR} --once --from-start --prefix large --trust-prefix -- sh pay"));
     assert_eq!(desk.given().len(), 1);
 }
 
@@ -163,7 +163,11 @@ fn a_long_lived_program_that_asks_for_a_line_and_leaves_it_unread_is_ended() {
     let desk = treasury(ONE_NODE);
     desk.approve("treasury", "stale", "alice bob");
     desk.write("pay", "dd bs=1 count=1 of=/dev/null; sleep 60; head -n 1 > given");
-    desk.exits(1, &format!("{EXECUTOR} --once --long-lived -- sh pay"), "left it unread");
+    desk.exits(
+        1,
+        &format!("{EXECUTOR} --once --from-start --long-lived -- sh pay"),
+        "left it unread",
+    );
     assert!(!desk.path("given").exists());
     // One that never gets as far as reading fails too.
     desk.exits(1, &format!("{EXECUTOR} --once --long-lived -- true"), "has stopped");
@@ -219,8 +223,8 @@ fn more_committees_than_there_are_jobs_hang_and_another_is_still_paid() {
     let never_answer = r#"case $line in *'"bad"'*) echo >> hung; continue;; esac"#;
     for (mode, body) in [("", hang), ("--long-lived", never_answer)] {
         desk.ok("rm -rf state.json home/executors; : > hung; : > given");
-        let command = desk.program(mode, &format!("{body}\necho \"$line\" >> given"));
-        let command = command.replace(" -- ", " --prefix t --trust-prefix -- ");
+        let options = format!("{mode} --prefix t --trust-prefix");
+        let command = desk.program(&options, &format!("{body}\necho \"$line\" >> given"));
         let _executor = Running::start(&desk, &command);
         until("all hang", || desk.read("hung").lines().count() == 20);
         desk.approve("treasury", &format!("sound{}", mode.len()), "alice bob");
@@ -283,12 +287,34 @@ fn a_certificate_by_a_later_node_carries_the_roster() {
 
 #[test]
 fn a_detached_child_with_no_environment_ends_with_its_failed_payer() {
+    assert!(!outlives_its_failed_payer("true"), "it has outlived the executor");
+}
+
+/// Root may raise a hard limit, unless it is only that of a namespace.
+#[cfg(feature = "outside-tools")]
+#[test]
+fn so_does_one_that_resets_its_limits_too() {
+    assert!(!outlives_its_failed_payer(
+        "unshare --map-root-user prlimit --pid $$ --locks=unlimited"
+    ));
+}
+
+#[cfg(feature = "outside-tools")]
+#[test]
+#[should_panic(expected = "open bug C7: ")]
+fn so_does_one_that_sets_a_lower_limit() {
+    assert!(!outlives_its_failed_payer("prlimit --pid $$ --locks=9"), "open bug C7: it runs on");
+}
+
+/// The child is detached, has no environment, and begins with `first`.
+fn outlives_its_failed_payer(first: &str) -> bool {
     let desk = treasury(ONE_NODE);
     desk.approve("treasury", "rent", "alice bob");
-    desk.write("child", "touch began; until [ -e go ]; do sleep 0.05; done; touch transfer");
-    let detach = "(env -i PATH=$PATH setsid flock alive timeout 120 sh child > /dev/null 2>&1 &)";
+    desk.write("work", "touch began; until [ -e go ]; do sleep 0.05; done; touch transfer");
+    desk.write("child", format!("{first}; exec flock alive timeout 120 sh work"));
+    let detach = "(env -i PATH=$PATH setsid sh child > /dev/null 2>&1 &)";
     desk.write("pay", format!("{detach}; until [ -e began ]; do sleep 0.05; done; exit 1"));
-    desk.exits(1, &format!("{EXECUTOR} --once -- sh pay"), "");
+    desk.exits(1, &format!("{EXECUTOR} --once --from-start -- sh pay"), "");
     desk.ok("touch go; flock alive true");
-    assert!(!desk.path("transfer").exists(), "it has outlived the executor");
+    desk.path("transfer").exists()
 }

@@ -120,7 +120,7 @@ fn an_executor_pays_at_one_request_a_second() {
     limit_rate(&desk, 1);
     desk.write("pay", super::PAY);
     desk.write("given", "");
-    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    let _executor = Running::executor(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
     until("it pays", || desk.paid() == ["first", "second"]);
 }
 
@@ -131,7 +131,7 @@ fn an_executor_pays_although_its_feeds_alone_would_take_its_whole_rate() {
     desk.write("pay", super::PAY);
     desk.write("given", "");
     limit_rate(&desk, 3);
-    let mut executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    let mut executor = Running::executor(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
     let bound = Duration::from_secs(300);
     within(bound, "it has caught up", || desk.run("grep -q 'caught up' notes").0 == 0);
     within(bound, "it pays", || desk.paid() == ["first"]);
@@ -178,7 +178,7 @@ fn an_executor_with_a_backlog_does_not_spend_its_rate_on_refusals() {
     limit_rate(&desk, 20);
     desk.write("pay", super::PAY);
     desk.write("given", "");
-    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    let _executor = Running::executor(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
     let is_wasteful = || refusals(&desk) > 3 * APPROVALS;
     until("it has paid all, or is stuck", || desk.paid().len() == APPROVALS || is_wasteful());
     assert_eq!(desk.paid().len(), APPROVALS, "it asks again and again for proofs that it drops");
@@ -194,7 +194,7 @@ fn an_executor_outlives_a_rate_limit() {
     desk.write("pay", super::PAY);
     let _rival =
         Running::start(&desk, "sh -c 'while :; do quorate committee list; done > rival 2>&1'");
-    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    let _executor = Running::executor(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
     until("it meets the limit", || desk.read("notes").contains("requests_per_s"));
     desk.write("who.toml", CREDENTIAL);
     desk.ok(&format!("kill -HUP {pid}"));

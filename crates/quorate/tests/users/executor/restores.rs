@@ -89,13 +89,13 @@ fn what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore() {
             desk.json("quorate fleet backup --out backup");
             due.insert(0, "due");
             desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
-            desk.run(&format!("{EXECUTOR} --once -- false"));
+            desk.run(&format!("{EXECUTOR} --once --from-start -- false"));
         } else {
             back_up_and_restart(&desk);
             begin();
             // The restored fleet gives out this one's number again.
             desk.approve("treasury", "lost", "alice bob");
-            desk.ok(&format!("{EXECUTOR} --once -- true"));
+            desk.ok(&format!("{EXECUTOR} --once --from-start -- true"));
         }
         forget_ancestors(&desk);
         let _stopper = lose_and_restore(&desk);
@@ -336,7 +336,7 @@ fn a_running_executor_heeds_a_pin_that_is_ahead_of_a_fleet_on_old_disks() {
     let desk = treasury(ONE_SHARD);
     desk.write("pay", super::PAY);
     desk.write("given", "");
-    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    let _executor = Running::executor(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
     desk.approve("treasury", "honest", "alice bob");
     until("it pays", || desk.paid() == ["honest"]);
     let pid = desk.cluster().node(0).unwrap().pid.unwrap();
@@ -358,7 +358,7 @@ fn a_single_run_that_a_restart_cuts_from_its_backlog_does_not_say_that_it_is_don
     desk.ok(&choose);
     desk.write("slow", "touch started; until [ -e restarted ]; do sleep 0.05; done");
     let run = format!("sh -c '{EXECUTOR} --once -- sh slow; echo $? > code'");
-    let _executor = Running::start(&desk, &run);
+    let _executor = Running::executor(&desk, &run);
     until("it pays", || desk.path("started").exists());
     back_up_and_restart(&desk);
     desk.write("restarted", "");
@@ -378,7 +378,7 @@ fn freeze_after_a_backup(desk: &Desk) {
 fn nothing_that_was_queued_is_paid_before_the_gap_of_a_restore_is_passed() {
     let desk = treasury(ONE_SHARD);
     desk.approve("treasury", "stolen", "carol bob");
-    desk.exits(1, &format!("{EXECUTOR} --once -- false"), "");
+    desk.exits(1, &format!("{EXECUTOR} --once --from-start -- false"), "");
     freeze_after_a_backup(&desk);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
@@ -423,7 +423,7 @@ fn a_leave_to_pass_gaps_does_not_cover_a_backlog_that_passes_the_retention_durin
     desk.write("slow", "touch started; until [ -e dropped ]; do sleep 0.05; done");
     let run =
         format!("sh -c '{EXECUTOR} --prefix vault --once --allow-gaps -- sh slow; echo $? > code'");
-    let _executor = Running::start(&desk, &run);
+    let _executor = Running::executor(&desk, &run);
     until("it pays", || desk.path("started").exists());
     desk.json("quorate fleet retention 5s -k net/fleet/operator.key");
     until("it is dropped", || {

@@ -59,7 +59,8 @@ fn a_batch_that_waits_in_the_pipe_through_a_freeze_is_taken_back() {
         while read -r line; do {answer}; done"#
     );
     desk.write("pay", pay);
-    let _executor = Running::start(&desk, &format!("{EXECUTOR} --long-lived --batches -- sh pay"));
+    let _executor =
+        Running::executor(&desk, &format!("{EXECUTOR} --long-lived --batches -- sh pay"));
     until("it has begun a line", || desk.path("paused").exists());
     desk.rotate("--freeze");
     desk.ok("sleep 3; touch gate");

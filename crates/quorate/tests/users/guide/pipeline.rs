@@ -96,7 +96,7 @@ fn one_reference_is_paid_in_each_committee_that_approves_it() {
             "quorate decision open {vault} pay --reference w-1 --approve -k risk.key"
         ));
     }
-    desk.ok("quorate executor --state payer.db --once --long-lived -- sh pay.sh");
+    desk.ok("quorate executor --state payer.db --once --from-start --long-lived -- sh pay.sh");
     desk.ok("test $(cat paid-* | sort -u | wc -l) = 2");
 }
 
@@ -114,7 +114,7 @@ fn each_withdrawal_is_paid_once_although_every_part_is_killed_at_random() {
         format!("env {AS_SERVICE}=1 '{}' --exact {}", program.display(), test.name().unwrap()),
         "quorate signer -k risk.key --long-lived -- sh limit.sh".into(),
         "quorate signer -k limits.key --long-lived -- sh limit.sh".into(),
-        "quorate executor --committee withdrawals --state payer.json --long-lived -- sh -c 'tee given.$$ | sh pay.sh'".into(),
+        desk.asked("quorate executor --committee withdrawals --state payer.json --long-lived -- sh -c 'tee given.$$ | sh pay.sh'").into(),
     ];
     let files = |start: &'static str| {
         let names = fs::read_dir(desk.path(""))

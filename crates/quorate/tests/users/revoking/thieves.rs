@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Runtime;
 
-const PAY: &str = "quorate executor --state payer.db --once -- sh -c 'cat >> paid'";
+const PAY: &str = "quorate executor --state payer.db --once --from-start -- sh -c 'cat >> paid'";
 
 struct Thief {
     runtime: Runtime,

@@ -30,7 +30,8 @@ fn what_fast_clocks_dated_before_from_now_is_held_and_withheld_after_a_restore()
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
     pardon_the_loss(&desk);
-    let (code, ..) = desk.run(&format!("{EXECUTOR} {RESTORED} --once --allow-gaps -- true"));
+    let (code, ..) =
+        desk.run(desk.asked(&format!("{EXECUTOR} {RESTORED} --once --allow-gaps -- true")));
     let (_, withheld) = next_page(&desk, "restored", Some(now), false);
     assert_eq!((code, withheld), (HELD, vec![by_hand.clone()]));
     assert_eq!(desk.waiting(), [[&*by_hand, "held"]]);
@@ -48,7 +49,7 @@ fn what_fast_clocks_dated_before_from_now_is_held_if_it_is_approved_again_on_old
     go_back_to_old_disks(&desk);
     desk.approve("treasury", "takes-its-number", "alice bob");
     finish();
-    let (code, ..) = desk.run(&format!("{EXECUTOR} --once --allow-gaps -- true"));
+    let (code, ..) = desk.run(desk.asked(&format!("{EXECUTOR} --once --allow-gaps -- true")));
     let (page, _) = next_page(&desk, "net", Some(now), false);
     assert!(code != 0 && !ids(&page.endings).contains(&twice), "it is paid again");
 }
