@@ -59,3 +59,12 @@ def test_an_open_with_no_reference_repeats_none_of_another_process(cli, committe
     ]
     listed = cli.json("decision", "list", committee.name)["decisions"]
     assert sorted(it["id"] for it in listed) == sorted([first, *(it.id for it in others)])
+
+
+def test_no_flood_lengthens_the_look_for_an_equal_open(proxy, proxied, committee, alice, bob):
+    committee.open_many([b"flood"] * 3000, bob, references=[str(it) for it in range(3000)])
+    paths = []
+    proxy.alter = lambda path, answer: paths.append(path) or answer
+    for payload in b"rent", b"wages", b"tax":
+        proxied.open(payload, alice)
+    assert sum("/history" in it or "/pending" in it for it in paths) <= 2

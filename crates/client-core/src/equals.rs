@@ -2,27 +2,33 @@
 //!
 //! A job opens a payment and is killed, and another machine runs it again. To the service that is a second
 //! request, like next month's rent. Only a client knows which opens it has reported to its user, so it looks
-//! for an equal one that is not among those. `journal/clients/bugs/p1-a-killed-open-is-made-twice.md` says
-//! what this cannot see.
+//! for an equal one that is not among those.
+//!
+//! Any member can make the history long, and must not stop another's opens by that. So the look is bounded,
+//! and what it has not seen bars nothing. `journal/clients/bugs/p1-a-killed-open-is-made-twice.md` has the rest.
 
 use crate::watch::{Reads, Source};
 use crate::{Error, Moment, Service, lock};
 use foldhash::HashMap;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::reply::{DecisionView, Outcome};
-use quorate_protocol::{Id, MAX_PAGE, Millis, Name, Payload, Topic};
-use std::collections::{BTreeMap, btree_map::Entry};
+use quorate_protocol::reply::{DecisionView, Outcome, Tally};
+use quorate_protocol::{Id, MAX_PAGE, Millis, Name, Payload, Reply, Request, Topic};
+use std::collections::BTreeMap;
 use std::{fmt, mem, sync::Mutex};
 
 /// A decision that has ended counts for so long after it opened.
 const RECENT_MS: Millis = 60 * 60_000;
-/// A history is read forwards only. So it is read back to each of these ages in turn, until enough are found.
-const AGES_MS: [Millis; 3] = [RECENT_MS / 64, RECENT_MS / 8, RECENT_MS];
+/// A committee whose recent history is over a page is not looked at again for so long.
+const BUSY_MS: Millis = 60_000;
+/// Past the first few, no certificate is asked for after so long, as under a quota.
+const FETCHING_MS: Millis = 2000;
 /// Each takes a certificate, since a list has no payloads. A killed open is among its opener's last.
 const MOST_COMPARED: usize = 256;
 /// A history this short takes one read.
 const SHORT_HISTORY: u32 = 32;
+/// A list names an opener as its epoch does, so each epoch takes a read.
+const MOST_EPOCHS: usize = 8;
 const FETCHES_AT_ONCE: usize = 8;
 const LEAST_REMEMBERED: usize = 1 << 18;
 
@@ -59,7 +65,10 @@ impl fmt::Display for Equal {
 
 /// What one caller knows of decisions that have no reference.
 #[derive(Default)]
-pub struct Equals(Mutex<[HashMap<Hash, Known>; 2]>);
+pub struct Equals {
+    known: Mutex<[HashMap<Hash, Known>; 2]>,
+    busy_until_ms: Mutex<HashMap<Name, Millis>>,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Known {
@@ -79,7 +88,7 @@ impl Equals {
     }
 
     fn note(&self, id: Id, known: Known) {
-        let [newer, older] = &mut *lock(&self.0);
+        let [newer, older] = &mut *lock(&self.known);
         if newer.len() >= LEAST_REMEMBERED {
             *older = mem::take(newer);
         }
@@ -87,7 +96,7 @@ impl Equals {
     }
 
     fn known(&self, id: Id) -> Option<Known> {
-        lock(&self.0).iter().find_map(|it| it.get(&id.hash()).copied())
+        lock(&self.known).iter().find_map(|it| it.get(&id.hash()).copied())
     }
 
     /// The questions that these keys must not ask again without a reference. With no keys, any opener counts.
@@ -99,12 +108,25 @@ impl Equals {
         committee: Name,
         openers: &[PublicKey],
     ) -> Result<BTreeMap<Question, Equal>, Error> {
-        let mut latest = self.latest((lists, service), committee, openers).await?;
-        latest.retain(|it| {
+        let (mut latest, mut names) = (Vec::new(), BTreeMap::new());
+        for view in self.recent(lists, committee).await?.into_iter().rev() {
+            let DecisionView { id, opener, tally: Tally { epoch, outcome, .. }, .. } = view;
             let is_void =
-                matches!(it.outcome, Outcome::Rejected | Outcome::Withdrawn | Outcome::Expired);
-            !is_void && !self.is_own(it.id)
-        });
+                matches!(outcome, Outcome::Rejected | Outcome::Withdrawn | Outcome::Expired);
+            if is_void || view.reference.is_some() || self.is_own(id) {
+                continue;
+            }
+            if !openers.is_empty() && !names.contains_key(&epoch) && names.len() < MOST_EPOCHS {
+                names.insert(epoch, names_in(service, committee, epoch, openers).await?);
+            }
+            if openers.is_empty() || names.get(&epoch).is_some_and(|it| it.contains(&opener)) {
+                latest.push(Equal { id, outcome });
+            }
+        }
+        let until_ms = service.now().uptime_ms + FETCHING_MS;
+        let has_time = |nth| nth < FETCHES_AT_ONCE || service.now().uptime_ms < until_ms;
+        let numbered = (0..MOST_COMPARED).zip(latest);
+        let latest = numbered.map_while(|(nth, it)| has_time(nth).then_some(it));
         let question = |it: Equal| async move {
             if let Some(Known::Asks(question)) = self.known(it.id) {
                 return Ok((question, it));
@@ -120,63 +142,37 @@ impl Equals {
         found.filter(|it| std::future::ready(!it.as_ref().is_err_and(is_gone))).try_collect().await
     }
 
-    /// Their latest decisions that have no reference, and are open or recent.
-    async fn latest(
+    /// The decisions that are open or recent, oldest first. None, if the committee is too busy.
+    async fn recent(
         &self,
-        (lists, service): (&impl Source, &impl Service),
+        source: &impl Source,
         committee: Name,
-        openers: &[PublicKey],
-    ) -> Result<Vec<Equal>, Error> {
-        let lists = Reads(lists.clone());
-        let oldest = lists.history(committee, None, SHORT_HISTORY).await?;
-        let now_ms = oldest.dating.map_or_else(|| Moment::now().wall_ms, |it| it.now_ms);
-        let mut whole = oldest.next.is_none().then_some(oldest.decisions);
-        let mut starts = AGES_MS.into_iter().map(|age_ms| now_ms.saturating_sub(age_ms) << 16);
-        let (mut latest, mut names, mut end) = (Vec::new(), BTreeMap::new(), u64::MAX);
-        while end > 0 && latest.len() < MOST_COMPARED {
-            let (start, views) = match (whole.take(), starts.next()) {
-                (Some(whole), _) => (0, whole),
-                (None, Some(start)) => (start, between(&lists, committee, start, end).await?),
-                (None, None) => (0, lists.pending(Topic::Committee(committee)).await?.decisions),
-            };
-            let counts = |it: &&DecisionView| {
-                (start..end).contains(&it.id.stamp())
-                    && it.reference.is_none()
-                    && (it.tally.outcome == Outcome::Open || now_ms < it.opened_ms + RECENT_MS)
-            };
-            for view in views.iter().rev().filter(counts) {
-                if !openers.is_empty() && !self.is_own(view.id) {
-                    let epoch = view.tally.epoch;
-                    if let Entry::Vacant(place) = names.entry(epoch) {
-                        place.insert(names_in(service, committee, epoch, openers).await?);
-                    }
-                    if !names[&epoch].contains(&view.opener) {
-                        continue;
-                    }
-                }
-                latest.push(Equal { id: view.id, outcome: view.tally.outcome });
-            }
-            end = start;
+    ) -> Result<Vec<DecisionView>, Error> {
+        let (lists, now) = (Reads(source.clone()), Moment::now());
+        if lock(&self.busy_until_ms).get(&committee).is_some_and(|it| now.uptime_ms < *it) {
+            return Ok(Vec::new());
         }
-        latest.truncate(MOST_COMPARED);
-        Ok(latest)
+        let oldest = lists.history(committee, None, SHORT_HISTORY).await?;
+        let since_ms = oldest.dating.map_or(now.wall_ms, |it| it.now_ms).saturating_sub(RECENT_MS);
+        let mut views = oldest.decisions;
+        if oldest.next.is_some() {
+            let start = Id::from_parts(Hash::ZERO, since_ms << 16);
+            let recent = lists.history(committee, Some(start), MAX_PAGE).await?;
+            if recent.next.is_some() {
+                lock(&self.busy_until_ms).insert(committee, now.uptime_ms + BUSY_MS);
+                return Ok(Vec::new());
+            }
+            let topic = Topic::Committee(committee);
+            let pending = Request::Pending { topic, after: None, limit: MOST_COMPARED as u32 };
+            let Reply::Items(open) = source.read(pending).await? else {
+                return Err(crate::error::invalid("the reply is of the wrong kind"));
+            };
+            let older = open.decisions.into_iter().filter(|it| it.id.stamp() < start.stamp());
+            views = older.chain(recent.decisions).collect();
+        }
+        views.retain(|it| it.tally.outcome == Outcome::Open || it.opened_ms > since_ms);
+        Ok(views)
     }
-}
-
-/// At least the decisions whose stamps are from `start` up to `end`.
-async fn between(
-    lists: &Reads<impl Source>,
-    committee: Name,
-    start: u64,
-    end: u64,
-) -> Result<Vec<DecisionView>, Error> {
-    let (mut views, mut next) = (Vec::new(), Some(Id::from_parts(Hash::ZERO, start)));
-    while next.is_some_and(|it| it.stamp() < end) {
-        let page = lists.history(committee, next, MAX_PAGE).await?;
-        views.extend(page.decisions.into_iter().filter(|it| it.reference.is_none()));
-        next = page.next;
-    }
-    Ok(views)
 }
 
 async fn names_in(

@@ -33,8 +33,8 @@ Python and TypeScript had no guard at all, even on one machine. A draft for a fi
 | The client derives a reference from the payload and a count | Payers keep references as their record. The count starts again past the retention, so a payer would pass over a new payment |
 | A library looks only before its first open | A queue gives a dead worker's job to one that has long been running |
 
-**Cost.** Each such open, or batch of them, takes one more read in a committee with a short history, and five or more in another. It also takes a certificate for each of up to 256 decisions that the opener made elsewhere. It waits whenever the history does. We did not measure the rate. An open with a reference costs what it did.
+**Cost.** Each such open, or batch of them, takes one more read in a committee with a short history, and three in another. It also takes a certificate for each of up to 256 decisions that the opener made elsewhere. It waits whenever the history does. We did not measure the rate. An open with a reference costs what it did.
 
-**Left.** The look cannot see an open that is still on its way, or was lost, or has ended and is over an hour old, or lies before the opener's last 256. `submit`, Rust's `Client::open` and the bare APIs send what was signed, and do not look.
+**Left.** The look cannot see an open that is still on its way, or was lost, or has ended and is over an hour old, or lies beyond [its bounds](m100-the-look-for-an-equal-open-had-no-bound.md). `submit`, Rust's `Client::open` and the bare APIs send what was signed, and do not look.
 
 **Tests.** In [`repeated_opens.rs`](../../../crates/quorate/tests/users/repeated_opens.rs), the first was expected to fail and now passes. The last is expected to fail, for an open on its way. Python's is `test_an_open_with_no_reference_repeats_none_of_another_process`.

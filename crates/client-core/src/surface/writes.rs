@@ -114,6 +114,9 @@ pub(super) struct Sending {
     request: Request,
     #[serde(skip)]
     guard: Option<Guard>,
+    /// The look for an equal open may have used up its credential's rate.
+    #[serde(skip)]
+    waits_for_rate: bool,
     /// Some copy has had no answer. Otherwise the host may send it again as the only one.
     in_doubt: bool,
     reply: Option<Box<RawValue>>,
@@ -126,11 +129,14 @@ impl Sending {
         let in_doubt = !is_only_copy || doubts.holds(&request);
         // The task may be dropped while a copy is on its way.
         doubts.add(&request);
-        Self { write, request, guard, in_doubt, reply: None, failure: None }
+        Self { write, request, guard, waits_for_rate: false, in_doubt, reply: None, failure: None }
     }
 
     fn is_settled(&self) -> bool {
-        self.reply.is_some() || self.failure.as_ref().is_some_and(ErrorBody::is_refusal)
+        let is_rate =
+            |it: &ErrorBody| it.details.get("name").is_some_and(|it| it == "requests_per_s");
+        let is_final = |it: &ErrorBody| it.is_refusal() && !(self.waits_for_rate && is_rate(it));
+        self.reply.is_some() || self.failure.as_ref().is_some_and(is_final)
     }
 
     fn record(&mut self, told: Told) {

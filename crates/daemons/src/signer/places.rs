@@ -28,7 +28,12 @@ pub struct Places {
 impl Places {
     pub fn new(least: usize, most: usize) -> Self {
         let most_earned = most.saturating_sub(least);
-        Self { free: Semaphore::new(least), life: LATELY.into(), earned: RefCell::default(), most_earned }
+        Self {
+            free: Semaphore::new(least),
+            life: LATELY.into(),
+            earned: RefCell::default(),
+            most_earned,
+        }
     }
 
     pub fn is_full(&self) -> bool {

@@ -35,6 +35,7 @@ pub(super) async fn refuse(host: &Host, all: &mut [Sending]) {
     let looks: Vec<_> = looks.buffered(READS_AT_ONCE).collect().await;
     for (barred, opens) in looks.iter().zip(new.into_values()) {
         for (id, question, it) in opens {
+            it.waits_for_rate = barred.as_ref().is_ok_and(|fetched| !fetched.is_empty());
             match barred.as_ref().map(|barred| barred.get(&question)) {
                 Ok(None) => EQUALS.note_own(id),
                 Ok(Some(equal)) => {

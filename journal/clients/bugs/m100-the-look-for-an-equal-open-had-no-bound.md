@@ -1,0 +1,18 @@
+# M100: The look for an equal open had no bound
+
+**Found by** a model tester. It came with the fix of [P1](p1-a-killed-open-is-made-twice.md#another-machine), and was never released.
+
+**How it showed.** Beside one member's 50,000 decisions, another's open with no reference took 27 s from the command line, and was too late from Python. A bulk of one's own opens took quadratic time. Under a quota of ten requests a second, Python could not open at all. And a rerun of 257 opens doubled all of them.
+
+**Cause.** The look read the whole last hour, and up to 256 certificates. Each new open also pushed an older one out of those 256.
+
+**Fix.** It reads three pages at most. If the last hour is more than one, it sees nothing, and that process does not look again for a minute. It fetches certificates for two seconds, and the open then waits for its credential's rate. A caller's own opens no longer count among the 256.
+
+| Option | Why not |
+|---|---|
+| Refuse the open when the look cannot finish | Any member could then stop the others' opens, against promise I |
+| The service filters by opener and payload | It keeps no hash of a payload that has no reference. That needs a new format, and was not tried |
+
+**Cost.** P1 remains in a busy committee, and for what two seconds do not reach.
+
+**Test.** `test_no_flood_lengthens_the_look_for_an_equal_open` failed before. The quota and the rerun have only the tester's scripts.
