@@ -1,16 +1,16 @@
-# M60: one tenant's flood of foundings and rotations holds up the others
+# M60: one tenant's flood of foundings and rotations holds up the others (partly open)
 
 **Found by** the project's [measurements](../floods-of-foundings.md) of 0.8.0. It was a caveat with no id and no test.
 
 **Cause.** It is not fully traced. Foundings are checked at a rate, and a test counts that. But enactments, proofs and large proposals are checked at none, and a forged one never reaches the throttle.
 So one credential can keep every front and its helper busy. Nobody has shown that this explains the measured waits, in which the flood's generator shared the nodes' cores.
 
-**Fix.** Enactments and large proposals wait in a line of their own, at the rate of foundings, and proofs wait with the foundings.
-A thief who shares the token can delay a removal by a turn of each of his connections. So that line does not slow down on a crowded machine, and no request is priced at over a second.
+**Fix.** Light enactments wait in a line of their own, at the rate of foundings. A thief who shares the token can delay a removal by a turn of each of his connections, so that line does not slow down on a crowded machine.
+Large enactments, large proposals and proofs waited too, but [that was undone](m99-padded-enactments-kept-out-a-removal.md).
 
-**Tests.** `slow::so_does_a_flood_of_enactments` counts the checks while time stands still. It was expected to fail, and passes unchanged. The test after it has large ones, and a removal that overtakes them.
+**Tests.** `slow::so_does_a_flood_of_enactments` counts the checks while time stands still, and now passes unchanged. `slow::so_does_a_flood_of_large_ones` is expected to fail.
 
-**Cost.** Among several credentials, one front takes about 500 enactments of 18 members a second from each. The measurements that found the bug were not repeated.
+**Cost.** Among several credentials, one front takes about 1,000 enactments of 18 members a second from each. The measurements that found the bug were not repeated.
 
 ## Checks that stopped a loop
 

@@ -24,10 +24,7 @@ const MOST_HELD: usize = 2048;
 /// and send copies that must all be checked too.
 const MOST_FOUNDINGS: Duration = Duration::from_millis(500);
 
-/// A request that is padded with signatures must not keep its line waiting for longer than this.
-const MOST_PRICE: Duration = Duration::from_secs(1);
-
-/// A queue has one for foundings and proofs, one for enactments and large proposals, and one for single signatures.
+/// A queue has one for foundings, one for light enactments, and one for single signatures.
 #[derive(Default)]
 pub(super) struct Slow {
     line: Line<Lone>,
@@ -62,15 +59,12 @@ fn price(request: &Request, effort: usize) -> Duration {
     let effort = match request {
         Request::Propose(proposal) => SLOW_EFFORT + 2 * proposal.body.next.size(),
         Request::Enact(it) => {
-            SLOW_EFFORT + 2 * it.proposal.body.next.size() + of_all(&it.approvals)
+            effort.min(SLOW_EFFORT + 2 * it.proposal.body.next.size() + of_all(&it.approvals))
         }
         Request::Found(link) => of_all(link.signers()),
-        Request::Prove(chain) => {
-            chain.links.iter().map(|it| SLOW_EFFORT + of_all(it.signers()) + it.size()).sum()
-        }
         _ => effort,
     };
-    MOST_PRICE.min(PRICE * effort as u32)
+    PRICE * effort as u32
 }
 
 impl Slow {
