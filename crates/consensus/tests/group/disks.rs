@@ -138,3 +138,16 @@ fn a_winner_that_took_blank_voters_for_newcomers_stands_again() {
     group.raft(A).set_newcomers([].into());
     assert!(!group.a_wins_beside(&[B, C]));
 }
+
+/// Its terms and indexes are the leader's, as they may be after machines have resumed with their memory.
+#[test]
+fn an_abandoned_log_follows_no_live_leader_though_it_seems_to_match() {
+    let mut group = Group::led_by_a(3, 3);
+    group.commit(A, "x");
+    group.run(LONG);
+    let mut disk = group.copy_disk(C);
+    disk.hard_state.claims.abandon();
+    group.restore(C, disk);
+    group.wait("C is contradicted", |it| it.running(C).unwrap().raft.is_contradicted());
+    assert!(!group.raft(C).is_sure());
+}
