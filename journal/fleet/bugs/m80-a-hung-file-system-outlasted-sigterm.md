@@ -10,4 +10,6 @@
 
 **Cost.** One more thread in each node. The exit logs nothing, since the log may hang too.
 
+**Left.** The kernel keeps a process while a thread is in a wait that cannot be interrupted. The tester's script, which pauses a file system under load, therefore still finds the process after 40 s. SIGKILL does not end it either, and it exits with code 1 once the disk answers.
+
 **Test.** `a_node_whose_file_system_hangs_stops_when_it_is_told_to`, which needs `/dev/fuse`.

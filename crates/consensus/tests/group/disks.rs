@@ -151,3 +151,18 @@ fn an_abandoned_log_follows_no_live_leader_though_it_seems_to_match() {
     group.wait("C is contradicted", |it| it.running(C).unwrap().raft.is_contradicted());
     assert!(!group.raft(C).is_sure());
 }
+
+#[test]
+fn an_abandoned_log_leads_only_if_no_elector_has_another() {
+    for abandoned in [&ALL[..2], &ALL] {
+        let (mut group, disks) = Group::after_a_power_cut();
+        for (id, mut disk) in abandoned.iter().zip(disks) {
+            disk.hard_state.claims.abandon();
+            group.restore(*id, disk);
+        }
+        group.sweep_ms = u32::MAX.into();
+        assert!(group.a_wins_beside(&[]));
+        group.raft(A).yield_to_later_life(|_| Ok::<_, ()>(true)).unwrap();
+        assert_eq!(group.raft(A).is_contradicted(), abandoned != ALL);
+    }
+}
