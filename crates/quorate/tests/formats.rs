@@ -301,16 +301,22 @@ fn exports_signed_files_and_pins_are_still_read() {
 
 #[test]
 fn a_backup_and_the_files_of_version_2_are_still_read() {
+    [true, false].into_iter().for_each(check_files_of_version_2);
+}
+
+/// No key is left that could pardon the loss. So it is paid only at level 6, which asks for no pardon.
+fn check_files_of_version_2(is_held: bool) {
     let desk = Desk::new();
     desk.ok(&format!("tar xJf '{FIXTURE}/../v2-backup/files.tar.xz' --no-same-owner"));
     desk.exits(0, "quorate fleet backup --verify backup", "is whole");
     desk.ok("quorate cluster restore --from backup --dir net");
-    // No key is left that could pardon the loss, so the fleet runs at level 6, which asks for none.
-    let path = "net/nodes/0/node.peers.json";
-    let mut peers: serde_json::Value =
-        quorate_protocol::checked::open(&desk.read(path)).unwrap().value;
-    peers["data_format"] = 6.into();
-    desk.write(path, quorate_protocol::checked::seal(&peers));
+    if !is_held {
+        let path = "net/nodes/0/node.peers.json";
+        let mut peers: serde_json::Value =
+            quorate_protocol::checked::open(&desk.read(path)).unwrap().value;
+        peers["data_format"] = 6.into();
+        desk.write(path, quorate_protocol::checked::seal(&peers));
+    }
     desk.ok("quorate cluster up --dir net");
     let run = |line: &str| desk.ok(&format!("QUORATE_CLUSTER=net/cluster.toml quorate {line}"));
     assert!(run("verify chain.json audit.jsonl").contains("verified treasury: 2 epochs"));
@@ -332,6 +338,14 @@ fn a_backup_and_the_files_of_version_2_are_still_read() {
     desk.write("done", "");
     execute("executor.json");
     assert_eq!(desk.read("done"), "", "its bookmark is past the approval");
+    if is_held {
+        let pay = format!(
+            "QUORATE_CLUSTER=net/cluster.toml quorate {}",
+            executor("new.json --from-start")
+        );
+        desk.exits(11, &pay, "--pardon lost");
+        return assert_eq!(desk.read("done"), "");
+    }
     execute("new.json --from-start");
     assert!(desk.read("done").contains("paid"));
 }

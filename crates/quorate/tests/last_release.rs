@@ -101,3 +101,51 @@ fn nodes_that_the_last_release_has_refilled_need_a_word_if_all_are_upgraded_at_o
     network.heal();
     network.check(&committees);
 }
+
+#[test]
+fn the_last_order_names_the_committees_that_it_will_hold_and_a_pardon_before_it_spares_them() {
+    let last = std::env::var("QUORATE_LAST_RELEASE").expect("it names the last release's binary");
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().to_owned();
+    let sh = |fleet: &str, script: &str| {
+        let setting = format!(
+            "export QUORATE_HOME=home QUORATE_CLUSTER={fleet}/cluster.toml; old=$0 new=$1; set -e"
+        );
+        run("sh", &["-c", &format!("{setting}; {script}"), &last, BINARY], &path)
+    };
+    sh(
+        "lost",
+        r#""$old" cluster up --dir lost --nodes 1 --shards 1
+        trap '"$old" cluster down --dir lost' EXIT
+        for who in a b g; do "$old" key generate $who.key; done
+        for name in spared reported restored; do
+            "$old" committee found $name a.pub b.pub --threshold 1 --guardian g.pub -k g.key -k a.key -k b.key -y
+        done
+        "$old" fleet backup --out backup"#,
+    );
+    sh("net", r#""$old" cluster restore --from backup --dir net; "$old" cluster up --dir net"#);
+    let _network =
+        Network::of(LocalCluster::open(BINARY.as_ref(), &path.join("net")).unwrap(), dir);
+    sh(
+        "net",
+        r#""$old" fleet close-proving -k lost/fleet/operator.key -y --timeout 60s
+        for name in spared reported; do
+            "$old" rotation propose $name --pardon lost --approve -k a.key -k b.key -y
+        done
+        "$old" rotation propose reported --revoke b.pub -k a.key -y
+        "$new" cluster down --dir net; "$new" cluster up --dir net"#,
+    );
+    let said = sh("net", r#""$new" fleet finish-upgrade -k lost/fleet/operator.key -y 2>&1"#);
+    assert!(said.contains("there: reported\n") && said.contains("after it: restored\n"), "{said}");
+    sh(
+        "net",
+        "timeout 120 sh -c 'until grep -q quorate/7 net/nodes/0/data/owner; do sleep 0.1; done'",
+    );
+    for (name, is_held) in [("spared", false), ("reported", true), ("restored", true)] {
+        let said = sh(
+            "net",
+            &format!(r#""$new" decision open {name} rent --approve -k a.key -y 2>&1 || true"#),
+        );
+        assert!(said.contains("approved") && said.contains("HELD") == is_held, "{said}");
+    }
+}

@@ -361,6 +361,58 @@ fn no_answer_shows_a_hold_that_the_fleet_has_not_witnessed() {
 }
 
 #[test]
+fn without_safeguards_an_upgrade_or_a_salvage_holds_for_a_lone_report_only_once_its_key_is_removed()
+{
+    let mut story =
+        Story::of(Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(9, 3, 1) });
+    let (script, all) = (&mut story.script, Vec::from_iter(0..9));
+    let report = Report::sign(&script.epoch, operator(THIEF).1.key, operator(2).0);
+    script.insist(0, Request::Report(report.into())).unwrap();
+    script.cut_power(&all);
+    all.iter().for_each(|node| script.world.machine(*node).has_next_release = true);
+    script.start(&all);
+    script.world.sleep(5000);
+    script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
+    script.world.sleep(5000);
+    assert_eq!(script.view(0).revocation, None);
+    let after_a_salvage = |script: &mut Script| {
+        let shard = script.replicas(0);
+        script.cut_power(&shard);
+        shard.iter().for_each(|node| script.world.machine(*node).disk.wipe());
+        script.start(&shard);
+        script.world.sleep(30_000);
+        script.view(shard[0]).revocation
+    };
+    assert_eq!(after_a_salvage(script), None);
+    story.rotate(0, remove_thief);
+    assert_eq!(after_a_salvage(&mut story.script), Some(reply::Revocation::Unfinished));
+}
+
+#[test]
+fn a_lone_report_that_follows_an_upgrade_a_salvage_and_its_keys_removal_holds_nothing() {
+    let mut story =
+        Story::of(Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(9, 3, 1) });
+    let lock = Safeguards { rotation_delay_ms: 3_600_000, veto_threshold: 2, recovery: None };
+    story.rotate(0, remove_thief);
+    story.rotate(0, |it| it.safeguards = Some(lock));
+    let (script, all) = (&mut story.script, Vec::from_iter(0..9));
+    script.cut_power(&all);
+    all.iter().for_each(|node| script.world.machine(*node).has_next_release = true);
+    script.start(&all);
+    script.world.sleep(5000);
+    script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
+    script.world.sleep(5000);
+    let shard = script.replicas(0);
+    script.cut_power(&shard);
+    shard.iter().for_each(|node| script.world.machine(*node).disk.wipe());
+    script.start(&shard);
+    script.world.sleep(30_000);
+    let report = Report::sign(&script.epoch, operator(THIEF).1.key, operator(2).0);
+    script.insist(0, Request::Report(report.into())).unwrap();
+    assert_eq!(script.view(shard[0]).revocation, None);
+}
+
+#[test]
 fn a_hold_outlasts_the_safeguards_and_then_the_shards_disks() {
     let mut story = Story::new(9, 10_000_000);
     let lock = Safeguards { rotation_delay_ms: 20_000, veto_threshold: 2, recovery: None };

@@ -25,8 +25,8 @@ While a shard is down, the witnesses answer for it. They say `unknown` for a com
 **A second case.** A model tester had the guardians report the key too, and then wiped the shard, after which the thief was paid. The salvage held only for implied reports, and a signed one takes the place of its reporter's implied one.
 It now holds for any report that stands, if the committee has safeguards. So after a salvage one lone report stops payments until a rotation settles it, and the simulator's checker allows just that.
 
-**A third case.** A revocation that was cut short before level 7 held nothing afterwards, which the same tester showed with an upgrade and with a restore. A log's first entry of level 7 now holds for every report that stands, and so does a salvage, [with or without safeguards](m69-a-shards-loss-lifted-a-hold.md).
-It costs a pardon in each committee that has a stray report at `finish-upgrade`.
+**A third case.** A revocation that was cut short before level 7 held nothing afterwards, which the same tester showed with an upgrade and with a restore. A log's first entry of level 7 now holds for every report that stands [under safeguards](m96-a-stray-report-stopped-a-committee.md).
+It costs a pardon in each such committee that has a stray report at `finish-upgrade`.
 
 **A fourth case.** At first a veto ended the hold, as the members' word that the keys were not stolen. But a thief's keys can veto too, and a sole voter's always can. A veto is now one more way to be cut short, so that exception is gone. Members who veto a hostile revocation must pardon its keys before they are paid again.
 

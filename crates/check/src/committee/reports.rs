@@ -20,6 +20,8 @@ pub(super) struct Reports {
     signed: BTreeSet<Report>,
     /// By a proposal or an approval that was sent.
     implied: BTreeSet<Report>,
+    /// When each of those was first sent.
+    first_sent: BTreeMap<Report, Micros>,
     /// The keys whose revocation may have begun to wait, each with the epoch that it would have replaced.
     awaited: BTreeSet<(Key, u64)>,
     /// When each was first shown to stand, and the earliest epoch under which it was.
@@ -124,11 +126,15 @@ impl Proposal {
 impl Committee {
     pub(super) fn note_report(&mut self, report: Report) {
         self.reports.signed.insert(report);
+        self.reports.first_sent.entry(report).or_insert(self.now);
     }
 
     pub(super) fn note_backer(&mut self, item: ItemId, key: Key) {
         let proposal = self.proposals.get(&item);
-        self.reports.implied.extend(proposal.into_iter().flat_map(|it| it.implies(key)));
+        for report in proposal.into_iter().flat_map(|it| it.implies(key)) {
+            self.reports.implied.insert(report);
+            self.reports.first_sent.entry(report).or_insert(self.now);
+        }
         if let Some(it) = proposal {
             self.reports
                 .awaited
@@ -164,9 +170,15 @@ impl Committee {
 
     /// Whether `report` may hold the approvals though no quorum was seen to accuse its key.
     fn may_hold(&self, live: &Epoch, report: &Report, moment: &Moment) -> bool {
-        moment.upset_since(Upset::Loss, 0)
-            || moment.header.first_level < 7 && moment.may_have_risen
-            || self.has_demoted(live, report)
+        let is_in_doubt = moment.upset_since(Upset::Loss, self.reports.first_sent[report])
+            || moment.header.first_level < 7 && moment.may_have_risen;
+        let mut all = self.reports.signed.iter().chain(&self.reports.implied);
+        self.has_demoted(live, report)
+            || is_in_doubt
+                && (live.safeguards.is_some()
+                    || std::iter::successors(self.parent_of(live), |it| self.parent_of(it))
+                        .any(|it| it.safeguards.is_some())
+                    || all.any(|it| self.has_demoted(live, it)))
     }
 
     /// Whether it names the last pardon, or each pardon since has had its reporter revoked and left its key out.
@@ -391,6 +403,8 @@ impl Committee {
         let is_pardoned = |it: &Report| {
             proposal.next.pardoned().contains(&it.stolen)
                 && self.was_shown(it, proposal.item.first_sent)
+                && !(was_open
+                    && self.reports.awaited.contains(&(it.stolen, proposal.named_number())))
         };
         let mut sent =
             self.reports.signed.iter().chain(&self.reports.implied).filter(|it| !is_pardoned(it));

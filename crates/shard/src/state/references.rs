@@ -226,7 +226,7 @@ impl ShardState {
     /// If it then retries an open from before the upgrade, that must not be paid again.
     pub(crate) fn decomposed_key_of(&self, open: &Open) -> Option<Digest> {
         let text = open.reference.as_ref()?.as_str();
-        if !self.saved.has_v7_entry || text.is_ascii() || !unicode_normalization::is_nfc(text) {
+        if text.is_ascii() || !unicode_normalization::is_nfc(text) {
             return None;
         }
         let (other, slot) = (String::from_iter(text.nfd()), self.slot_of(open.committee).ok()?);

@@ -333,6 +333,7 @@ impl ShardState {
     /// Must come before `next` enters the ledger. A salvage reads no report that names an earlier pardon
     /// than the live epoch's, and the witnesses may have any prefix of what one entry records.
     pub(super) fn carry_reports_past(&mut self, slot: Slot, next: &Epoch, parent: &Epoch) {
+        self.flag_if_held(slot, next, parent);
         for filing in self.left_out_by(slot, next, parent) {
             self.saved.ledger.append(Record::Report(filing.into()));
         }

@@ -6,7 +6,7 @@ use crate::shard::{Item, Shard, config, key, outcome_of};
 use quorate_crypto::{Hash, PublicKey, SecretKey};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_shard::state::FORMAT;
+use quorate_shard::state::{FORMAT, Room};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -321,4 +321,47 @@ fn whatever_a_thief_sends_the_others_revoke_him_and_thaw_and_nothing_of_his_is_c
         }
         verifies(&mut shard);
     }
+}
+
+/// The others replace and revoke `m`, once he has filled the ceiling. They had revoked `earlier` before.
+fn revoke_at_the_ceiling(earlier: &str) -> Result<Outcome, Refusal> {
+    let mut shard = Shard::new("ab", 2);
+    shard.state.set_room(Room { witnessed_bytes: 64 << 10, ..Room::default() });
+    let name = |number: usize| format!("acme-{number}").parse().unwrap();
+    let founds = |number: &usize| {
+        shard.name = name(*number);
+        shard.found_as("acme", config(if *number == 0 { "abm" } else { "m" }, 1)).is_ok()
+    };
+    let count = (0..).take_while(founds).count();
+    shard.name = name(0);
+    shard.rotate(revoking(earlier, config("abm", 1)));
+    let mut marks = (0..).map(|it| invented(it).public_key());
+    for number in 1..count {
+        shard.name = name(number);
+        for _ in 0..8 {
+            let mut next = shard.live().config().clone();
+            next.revoked.extend(marks.next());
+            let Ok(item) = shard.propose('m', next) else { break };
+            _ = shard.vote(&item, 'm', Choice::Approve);
+        }
+    }
+    shard.name = name(0);
+    let (whole, _) = approved(&mut shard, "abc", revoking("m", config("abc", 1)));
+    enact(&mut shard, &whole)
+}
+
+#[test]
+fn a_thief_who_founds_under_his_victims_credential_keeps_out_no_revocation() {
+    assert_eq!(revoke_at_the_ceiling("xy"), Ok(Outcome::Executed));
+}
+
+#[test]
+#[should_panic(expected = "open bug M103: ")]
+fn nor_in_a_committee_that_has_revoked_as_many_keys_as_it_has() {
+    let answer = revoke_at_the_ceiling("xyz");
+    assert!(
+        !matches!(answer, Err(Refusal::LimitReached { .. })),
+        "open bug M103: it finds no room"
+    );
+    assert_eq!(answer, Ok(Outcome::Executed));
 }

@@ -70,6 +70,18 @@ fn a_hold_outlasts_the_revocation_of_those_who_approved() {
 }
 
 #[test]
+fn a_quorum_for_a_revocation_bars_a_waiting_pardon_though_its_reports_had_stood() {
+    let first = locked(config("abcde", 3));
+    let mut shard = Shard::with(Limits::default(), frozen(first.clone()));
+    report(&mut shard, "abc", 'e');
+    let waiting = pardon(&mut shard, suspects("e"), first).unwrap();
+    shard.approve(&waiting, "ade");
+    let (whole, _) = approved(&mut shard, "abc", frozen(revoking("e", locked(config("abcd", 3)))));
+    enact(&mut shard, &whole).unwrap();
+    assert_eq!(shard.outcome(&waiting), Outcome::Barred);
+}
+
+#[test]
 #[should_panic(expected = "open bug M32: ")]
 fn a_thief_who_has_the_rotation_quorum_cannot_pardon_himself() {
     let mut shard = with_a_recovery_to(revoking("ab", config("cde", 2)));

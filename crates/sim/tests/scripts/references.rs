@@ -100,6 +100,10 @@ fn open_plainly_after_the_upgrade(stored: &str, plain: &str, is_archived: bool) 
     (0..3).for_each(|node| script.world.machine(node).has_next_release = true);
     script.restart(&[0, 1, 2]);
     script.world.sleep(ARCHIVED_MS);
+    if stored.contains('\u{301}') {
+        let early = script.refer(0, plain, "pay");
+        script.given(0, &early).expect_err("it opens twice before the order");
+    }
     script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
     script.world.sleep(ARCHIVED_MS);
     script.assert_taken(0, stored, &first, Outcome::Approved);

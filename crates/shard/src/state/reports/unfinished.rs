@@ -9,6 +9,7 @@
 
 use super::docket::Docket;
 use crate::state::{ProposalState, Serial, ShardState, Slot};
+use quorate_protocol::ledger::{Filing, Record};
 use quorate_protocol::reply::{Outcome, Revocation};
 use quorate_protocol::{Epoch, Member, Name, Suspect};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,15 @@ impl ProposalState {
             && tally.old_weight >= tally.old_needed
             && self.next.is_revocation(&self.parent)
     }
+}
+
+/// The members from whom `next` takes their seat, their vote or their right to open.
+fn demoted<'a>(parent: &'a Epoch, next: &'a Epoch) -> impl Iterator<Item = Suspect> + 'a {
+    let loses_power = |old: &&Member| {
+        parent.decides(&old.key) && !next.decides(&old.key)
+            || next.member(&old.key).is_none_or(|new| old.may_open && !new.may_open)
+    };
+    parent.members().iter().filter(loses_power).map(|it| it.key.into())
 }
 
 impl ShardState {
@@ -83,28 +93,52 @@ impl ShardState {
     pub(in crate::state) fn witness_if_revoking(&mut self, serial: Serial, was_revoking: bool) {
         let proposal = &self.saved.proposals[&serial];
         if self.saved.has_v7_entry && !was_revoking && proposal.waits_to_revoke() {
+            let own = proposal.next().hash();
             let (slot, any) =
                 (proposal.slot, self.docket(proposal.parent.committee()).all().next());
             any.into_iter().for_each(|(by, key)| self.record_report(slot, by, key, None));
+            // A pardon that is under way was signed without this quorum in sight.
+            let accused = self.saved.proposals[&serial].suspects();
+            self.bar(slot, |next| {
+                let spares = |it| {
+                    next.pardoned().is_some_and(|keys| keys.contains(it))
+                        && !next.revocations().covers(it)
+                };
+                accused.iter().filter(|it| it.key().is_some()).any(spares) && next.hash() != own
+            });
         }
     }
 
     /// Must follow the settling of reports by `live`.
     pub(super) fn hold_for_reported_leavers(&mut self, live: &Epoch, parent: &Epoch) {
-        let loses_power = |old: &&Member| {
-            parent.decides(&old.key) && !live.decides(&old.key)
-                || live.member(&old.key).is_none_or(|new| old.may_open && !new.may_open)
-        };
-        let leavers = parent.members().iter().filter(loses_power).map(|it| it.key.into());
-        self.hold_while_reported(live.committee(), leavers.collect());
+        self.hold_while_reported(live.committee(), demoted(parent, live).collect());
+    }
+
+    /// Must come before `next` enters the ledger. If it has no safeguards, nothing else would tell a salvage of its hold.
+    pub(super) fn flag_if_held(&mut self, slot: Slot, next: &Epoch, parent: &Epoch) {
+        let docket = self.docket(next.committee());
+        if !self.saved.has_v7_entry || next.config().safeguards.is_some() || docket.len() == 0 {
+            return;
+        }
+        let (mut held, settlement) = (self.held_past(slot, next), next.settlement());
+        held.extend(demoted(parent, next).filter(|it| !settlement.covers(it)));
+        let any = docket.all().find(|(_, key)| held.contains(key));
+        if let Some((reporter, _)) = any {
+            self.saved.ledger.append(Record::Report(Filing::flag_of_hold(next, reporter).into()));
+        }
     }
 
     /// After a salvage, and as level 7 begins. Neither the ledger nor an earlier checkpoint shows whether
-    /// a revocation came to wait. A signed report hides the one that its reporter's approval has implied,
-    /// and the committee may have dropped its safeguards since.
-    pub(in crate::state) fn doubt_revocations(&mut self) {
+    /// a revocation came to wait, and a signed report hides the one that its reporter's approval has implied.
+    ///
+    /// A committee that has no safeguards and is not `flagged` is spared, or one key's report could stop it.
+    pub(in crate::state) fn doubt_revocations(&mut self, flagged: &BTreeSet<Name>) {
         if self.saved.has_v7_entry {
-            let dockets = self.saved.v6.reporting.dockets.iter();
+            let may_be_held = |name: &Name| {
+                flagged.contains(name)
+                    || self.live_epoch(*name).is_some_and(|it| it.config().safeguards.is_some())
+            };
+            let dockets = self.saved.v6.reporting.dockets.iter().filter(|it| may_be_held(it.0));
             let keys = |docket: &Docket| docket.standing().map(|it| it.key).collect();
             self.saved.v7.cut_short = dockets.map(|(name, docket)| (*name, keys(docket))).collect();
         }

@@ -34,9 +34,11 @@ impl ShardState {
 
     pub(super) fn check_share_of_vote(&self, vote: &Vote) -> Result<(), Refusal> {
         let Some(grown) = self.grown_by(vote) else { return Ok(()) };
-        self.check_set_aside_for_growth(grown.slot, &grown.next())?;
+        let next = grown.next();
+        self.check_set_aside_for_growth(grown.slot, &next)?;
         match grown.growth() {
             0 => Ok(()),
+            _ if super::adds_only_first_marks(&grown.parent, &next) => Ok(()),
             more => self.check_ceiling(grown.slot, more),
         }
     }

@@ -1,0 +1,13 @@
+# M96: One stray report stopped a committee for good
+
+**Found by** a model tester of [M69](m69-a-shards-loss-lifted-a-hold.md)'s fix, which had brought it, on real processes.
+
+**How it showed.** Bob of a 1-of-2 had lost his key, and Ann had once proposed to revoke it. After `finish-upgrade` her approvals were held, and no pardon could pass without Bob.
+
+**Cause.** A hold can outlive the safeguards. So we had the upgrade and a salvage hold for every report, and took a pardon for always possible.
+
+**Fix.** They hold only under safeguards. A rotation that leaves a committee held and without safeguards first puts a flag into the ledger, and a salvage heeds that too. The flag has the form of a report, since the witnesses already index those by committee.
+
+**Left.** A committee that has safeguards, a stray report and no quorum of members or guardians is still stopped. The upgrade holds nothing for one that dropped its safeguards, or removed a reported key, before level 7.
+
+**Test.** `without_safeguards_an_upgrade_or_a_salvage_holds_for_a_lone_report_only_once_its_key_is_removed`, in the simulator's `clearance.rs`.
