@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from math import inf
 
 from .. import proofs, wire
+from ..configs import LOST
 from ..record import Call
 from ..wire import Json
 from .history import History, Item
@@ -40,12 +41,16 @@ class Revocations:
         losses = [
             each for each in self._history.upsets(live["committee"], "loss") if each.start < end
         ]
+        if self._awaits_a_pardon(live, end):
+            return True
         return any(
             each.backed < end or any(each.item.first_sent < loss.end for loss in losses)
             for each in self._left_by(live)
         )
 
     def must_hold(self, live: Json, start: float, end: float) -> bool:
+        if self._awaits_a_pardon(live, start, surely=True):
+            return True
         losses = self._history.upsets(live["committee"], "loss", "restore")
         return any(
             each.shown.received < start
@@ -53,6 +58,15 @@ class Revocations:
             and not any(each.shown.sent < loss.end and loss.start < end for loss in losses)
             for each in self._left_by(live)
             if each.shown and self._history.parent(each.item) == live
+        )
+
+    def _awaits_a_pardon(self, live: Json, at: float, surely: bool = False) -> bool:
+        """Whether the fleet was restored by then, and this epoch has yet to pardon that loss."""
+        return LOST not in (live["config"].get("pardon") or {}).get("keys", ()) and any(
+            (backup.restored if surely else loss.start) < at
+            for loss in self._history.upsets(live["committee"], "loss")
+            for backup in self._history.record.backups
+            if loss.start < backup.restored < loss.end
         )
 
     def _left_by(self, live: Json) -> list[_Revocation]:

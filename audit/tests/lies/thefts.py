@@ -67,6 +67,15 @@ def revocation_holds_before_it_has_the_old_quorum(history: History) -> None:
             return
 
 
+@breaks(Rule.HELD_IN_FEED, "backups")
+def restored_committee_is_clear_before_its_pardon(history: History) -> None:
+    judge, restored = Clearances(history), history.record.backups[0].restored
+    for call, view in surely(history, "outcomes", "frozen"):
+        possible = judge.possible(call.item, call.sent, call.received)
+        if restored < call.sent and not any(live["config"]["frozen"] for live, _ in possible):
+            view["tally"]["clearance"] = "clear"
+
+
 @breaks(Rule.HELD_IN_WAIT, SAMPLE)
 def wait_keeps_the_epoch_that_it_began_in(history: History) -> None:
     def began_clear(call: Call) -> bool:
