@@ -417,6 +417,30 @@ fn a_sweep_that_has_heard_everyone_waits_unless_most_are_not_blank() {
     }
 }
 
+/// Three founders of five may alone have held a record, though they are a minority of today's eleven.
+#[test]
+fn nor_may_most_of_an_older_roster_be_blank_while_it_witnesses_the_shard() {
+    let mut world = five_nodes();
+    let newcomers: Vec<_> = (0..6).map(|_| world.add_host()).collect();
+    newcomers.iter().for_each(|&node| world.start(node));
+    world.order_roster(&newcomers, &[]);
+    world.expect_within(10_000, "admission", World::has_converged);
+    world.isolate(0..3);
+    world.rotate_and_wait(0);
+    world.nodes().for_each(|node| world.stop(node));
+    world.heal();
+    for node in 0..3 {
+        world.restart_wiped(node);
+        world.call(node).admit_blankness();
+    }
+    (3..11).for_each(|node| world.start(node));
+    world.lose_records(0, 0);
+    world.elect_unanimously(0, 3);
+    world.run(10_000);
+    assert_eq!(world.shards[0].phase, Phase::Sweeping);
+    assert_eq!(world.witness(3).unheard(0), (0..3).collect());
+}
+
 /// Two founders missed the growth. The other three are rolled back to just after it, so they know the
 /// new roster and recall nobody beyond it. The ledger that is swept does not name that roster yet.
 #[test]
