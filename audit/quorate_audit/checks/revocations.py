@@ -19,8 +19,6 @@ class _Revocation:
     """If it has to wait, when the old quorum had sent its approvals."""
     shown: Call | None = None
     """The first reply that showed it open with them."""
-    vetoed: float = inf
-    """When enough vetoes had been sent."""
 
 
 class Revocations:
@@ -44,21 +42,29 @@ class Revocations:
         if self._awaits_a_pardon(live, end):
             return True
         return any(
-            each.backed < end or any(each.item.first_sent < loss.end for loss in losses)
+            each.backed < end
+            or any(each.item.first_sent < loss.end for loss in losses)
+            or (each.item.first_sent < end and self._has_only_removed(live, each))
             for each in self._left_by(live)
         )
 
     def must_hold(self, live: Json, start: float, end: float) -> bool:
         if self._awaits_a_pardon(live, start, surely=True):
             return True
-        losses = self._history.upsets(live["committee"], "loss", "restore")
+        # The fleet keeps a hold through the loss of its shard.
+        kinds = ["restore", "loss"] if self._history.record.backups else ["restore"]
+        losses = self._history.upsets(live["committee"], *kinds)
         return any(
             each.shown.received < start
-            and end <= each.vetoed
             and not any(each.shown.sent < loss.end and loss.start < end for loss in losses)
             for each in self._left_by(live)
             if each.shown and self._history.parent(each.item) == live
         )
+
+    def _has_only_removed(self, live: Json, revocation: _Revocation) -> bool:
+        """A proposal reports the keys that it would revoke, and a rival may then unseat one."""
+        seated = revocation.keys.intersection(wire.holders(self._history.parent(revocation.item)))
+        return bool(seated.difference(wire.holders(live), wire.revoked(live)))
 
     def _awaits_a_pardon(self, live: Json, at: float, surely: bool = False) -> bool:
         """Whether the fleet was restored by then, and this epoch has yet to pardon that loss."""
@@ -85,13 +91,12 @@ class Revocations:
 
 def _follow_votes(revocation: _Revocation, parent: Json) -> None:
     item = revocation.item
-    voters: defaultdict[str, set[str]] = defaultdict(set)
-    for vote in sorted((each for each in item.votes if not each.refusal), key=lambda c: c.sent):
-        voters[vote.request["choice"]].add(vote.request["voter"])
-        if proofs.has_old_quorum(parent, voters["approve"], item.body["proposer"]):
+    approvals = (v for v in item.votes if v.request["choice"] == "approve" and not v.refusal)
+    approvers = set()
+    for vote in sorted(approvals, key=lambda call: call.sent):
+        approvers.add(vote.request["voter"])
+        if proofs.has_old_quorum(parent, approvers, item.body["proposer"]):
             revocation.backed = min(revocation.backed, vote.sent)
-        if proofs.vetoes_suffice(parent, voters["veto"]):
-            revocation.vetoed = min(revocation.vetoed, vote.sent)
     backed = (
         claim.call
         for claim in item.claims
