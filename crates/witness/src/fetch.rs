@@ -70,8 +70,9 @@ pub(crate) fn handle_piece(cx: &mut Context, from: NodeId, offer: &Offer) -> Res
     if fetch.asked.take_if(|asked| *asked == from).is_none() {
         return Ok(());
     }
-    // A holder whose copy is damaged there gives no records, and must not be asked for ever.
-    if let Some(after) = resume.filter(|after| *after != fetch.after || !offer.records.is_empty()) {
+    // A holder whose copy is damaged there, or of another timeline, must not be asked for ever. In the
+    // second case it may be unsure too, and only the piece of a sure one says which timeline is live.
+    if let Some(after) = resume.filter(|after| *after != fetch.after) {
         (fetch.after, fetch.holder, fetch.failures, fetch.due) = (after, Some(from), 0, 0);
     } else {
         fetch.after = resume.unwrap_or(cx.ledgers.get(offer.shard).accepted.head.length);

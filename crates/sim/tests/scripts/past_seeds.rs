@@ -231,10 +231,9 @@ fn a_follower_that_started_on_a_slow_disk_does_not_delay_the_next_failover() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M67: ")]
 fn nor_does_it_if_a_slow_job_of_that_disk_is_left_to_run() {
     let took_ms = failover_after_a_slow_start(false);
-    assert!(took_ms < 1500, "open bug M67: it took {took_ms} ms");
+    assert!(took_ms < 1500, "it took {took_ms} ms");
 }
 
 fn failover_after_a_slow_start(finishes_jobs: bool) -> u64 {
@@ -406,4 +405,36 @@ fn a_write_off_that_comes_after_its_node_was_back_stops_only_that_node() {
     assert!(matches!(script.world.machine(gone).stopped, Some(quorate_core::Stop::WrittenOff)));
     assert_eq!(script.outcome(leader, &item), Ok(Outcome::Approved));
     assert_eq!(script.gaps(leader), []);
+}
+
+/// Seed 600001926. The shard's replicas are all unsure, so only another node can tell the stray one that it is.
+#[test]
+fn a_replica_on_an_abandoned_disk_soon_stops_though_the_others_are_unsure_too() {
+    for seed in 0..20 {
+        let mut script = Script::seeded(Scenario::calm(7, 3, 1), seed);
+        let (all, shard) = (script.others(&[]), script.replicas(0));
+        let (first, first_epoch) = (script.back_up(&all), script.epoch.clone());
+        script.rotate(0);
+        script.restart(&all);
+        script.world.sleep(5000);
+        let abandoned = script.back_up(&shard[2..]);
+        script.world.drop_frames();
+        script.restore(&first);
+        script.epoch = first_epoch;
+        for _ in 0..3 {
+            script.rotate(0);
+            script.restart(&all);
+        }
+        script.world.sleep(5000);
+
+        script.world.isolate(&shard);
+        script.restart(&shard[..2]);
+        script.restore(&abandoned);
+        script.world.sleep(3000);
+        assert!(script.world.is_up(shard[2]));
+        script.world.cuts.clear();
+        script.world.sleep(5000);
+        let stopped = &script.world.machine(shard[2]).stopped;
+        assert!(matches!(stopped, Some(quorate_core::Stop::Contradicted { .. })), "seed {seed}");
+    }
 }
