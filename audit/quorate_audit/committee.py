@@ -123,6 +123,8 @@ class Committee:
     ) -> Request:
         frozen = self._rng.random() < self.freeze_share
         gone, are_stolen = self._gone_after(parent), self._rng.random() < self.revoke_share
+        # A key that one rival accused and another only removed would hold all approvals for good.
+        are_stolen |= bool(self._suspects.difference(wire.holders(parent), wire.revoked(parent)))
         # A pardon must settle what a thaw must.
         are_stolen |= self._client.is_restored and "pardon" not in parent["config"]
         proposed = configs.successor(parent, self._keys, self._rng, frozen, gone, are_stolen)

@@ -54,11 +54,18 @@ class Revocations:
         # The fleet keeps a hold through the loss of its shard.
         kinds = ["restore", "loss"] if self._history.record.backups else ["restore"]
         losses = self._history.upsets(live["committee"], *kinds)
-        return any(
-            each.shown.received < start
-            and not any(each.shown.sent < loss.end and loss.start < end for loss in losses)
+        causes = (
+            each.item.acknowledged.call
+            if self._history.record.holds_for_leavers
+            and each.item.acknowledged
+            and self._has_only_removed(live, each)
+            else each.shown
             for each in self._left_by(live)
-            if each.shown and self._history.parent(each.item) == live
+        )
+        return any(
+            cause.received < start
+            and not any(cause.sent < loss.end and loss.start < end for loss in losses)
+            for cause in filter(None, causes)
         )
 
     def _has_only_removed(self, live: Json, revocation: _Revocation) -> bool:

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 
 from quorate_audit import wire
 from quorate_audit.checks.clearances import Clearances, tallies
-from quorate_audit.checks.history import History, Item
+from quorate_audit.checks.history import History, precedes
 from quorate_audit.checks.rules import Rule
-from quorate_audit.record import Call, Gate
+from quorate_audit.record import HELD, Call, Gate
 from quorate_audit.wire import Json
 
 from . import breaks, done
@@ -51,20 +51,23 @@ def read_misses_a_revocation_that_waits(history: History) -> None:
             return
 
 
-@breaks(Rule.CLEARANCE_TRUE, SAMPLE)
+@breaks(Rule.HELD_BY_COMMAND, SAMPLE)
 def revocation_holds_before_it_has_the_old_quorum(history: History) -> None:
-    def is_under_way(item: Item, call: Call) -> bool:
-        return (
-            history.has_to_wait(item)
-            and wire.revoked(item.body["next"]) != wire.revoked(history.parent(item))
-            and any(vote.done and vote.received < call.sent for vote in item.votes)
-            and history.shown_before(call.committee, call.received)[0] < item.body["next"]["number"]
-        )
-
-    for call, view in surely(history, "decision", "clear"):
-        if any(is_under_way(item, call) for item in history.items_of[call.committee]):
-            view["tally"]["clearance"] = "frozen"
-            return
+    judge = Clearances(history)
+    for item in (
+        each for each in history.items.values() if each.votes and history.has_to_wait(each)
+    ):
+        if wire.revoked(item.body["next"]) != wire.revoked(history.parent(item)):
+            at = item.votes[0].received
+            ended = (
+                each
+                for each in history.items_of[item.committee]
+                if precedes(each.ended, item.votes[0])
+            )
+            for each in ended:
+                if {clearance for _, clearance in judge.possible(each.id, at, at)} == {"clear"}:
+                    history.record.gates.append(Gate("cli", each.id, at, at, HELD, ""))
+                    return
 
 
 @breaks(Rule.HELD_IN_FEED, "backups")
