@@ -58,16 +58,40 @@ fn reads_that_fail_for_a_while_on_every_node_cost_no_certificate() {
 /// Nodes 1 to 4 truly lack the entry, and would call it lost on node 0's word.
 #[test]
 fn the_last_copy_of_an_entry_is_not_called_lost_while_it_cannot_be_read() {
+    keep_the_last_copy_unread(false);
+}
+
+/// A node that can read nothing never ends its inspection, and so answers no peer anyway.
+#[test]
+fn nor_is_it_if_only_its_own_segment_cannot_be_read() {
+    keep_the_last_copy_unread(true);
+}
+
+fn keep_the_last_copy_unread(reads_the_rest: bool) {
     let mut aged = Aged::new(1);
     let (open, vote) = aged.script.decision(0);
     let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
     let (id, signature) = (signed.body.id(), cast.signature.clone());
     [open, vote].into_iter().for_each(|request| drop(aged.script.insist(0, request).unwrap()));
+    if reads_the_rest {
+        (0..60).for_each(|_| aged.decide());
+    }
     aged.script.world.sleep(200_000);
     (1..5).for_each(|node| aged.spoil(node, "log", signature.bare()));
-    aged.disk(0).fail_reads(".log", 1.0);
+    let mut unread = ".log".to_string();
+    if reads_the_rest {
+        let mut paths = aged.files(0, "log", ".log").into_iter().map(|it| it.0);
+        unread = paths
+            .find(|path| aged.contents(0, path).windows(64).any(|it| it == signature.bare()))
+            .unwrap();
+    }
+    aged.disk(0).fail_reads(&unread, 1.0);
     aged.approved = vec![id];
     aged.assert_nothing_is_called_lost(90_000);
+    for node in 1..5 {
+        let lost = aged.script.world.core(node).unwrap().pin_files().lost_entries;
+        assert!(lost.is_empty(), "node {node} would tell a backup that {lost:?} are lost");
+    }
     aged.let_reads_pass();
     aged.assert_heals();
 }

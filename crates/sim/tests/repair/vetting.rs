@@ -223,7 +223,22 @@ fn so_does_one_whose_log_ends_in_two() {
 /// Its own claims could get it the sound segment before them, and so a log that no leader wrote.
 #[test]
 fn two_foreign_segments_at_the_end_of_a_log_undo_no_approval() {
-    let (mut aged, paths) = end_a_log_in_foreign_segments(2);
+    let (aged, paths) = end_a_log_in_foreign_segments(2);
+    assert_whole_without(aged, &paths);
+}
+
+/// With that sound segment lost, no seam shows the others that the end is foreign.
+#[test]
+fn nor_do_they_if_the_segment_before_them_is_lost() {
+    let (mut aged, paths) = stop_with_foreign_segments(2);
+    let (lost, _) = aged.files(0, "log", ".log").into_iter().rfind(|it| it.0 < paths[1]).unwrap();
+    [&lost.replace(".log", ".twin"), &lost].iter().for_each(|it| aged.disk(0).remove(it).unwrap());
+    aged.script.start(&ALL);
+    aged.wait_for_the_scrubber();
+    assert_whole_without(aged, &paths);
+}
+
+fn assert_whole_without(mut aged: Aged, paths: &[String]) {
     aged.script.world.kill(0);
     paths.iter().for_each(|path| aged.disk(0).remove(path).unwrap());
     aged.script.start(&[0]);
@@ -233,6 +248,13 @@ fn two_foreign_segments_at_the_end_of_a_log_undo_no_approval() {
 
 /// Does that to node 0, and lets the fleet run. Also returns their paths.
 fn end_a_log_in_foreign_segments(count: usize) -> (Aged, Vec<String>) {
+    let (mut aged, paths) = stop_with_foreign_segments(count);
+    aged.script.start(&ALL);
+    aged.wait_for_the_scrubber();
+    (aged, paths)
+}
+
+fn stop_with_foreign_segments(count: usize) -> (Aged, Vec<String>) {
     let mut scenario = Scenario::calm(5, 5, 1);
     (scenario.tuning.segment_bytes, scenario.tuning.checkpoint_ms) = (16 << 10, 600_000);
     let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
@@ -257,7 +279,5 @@ fn end_a_log_in_foreign_segments(count: usize) -> (Aged, Vec<String>) {
         assert!(store.supply(group, &want, foreign));
         store.flush().unwrap();
     }
-    aged.script.start(&ALL);
-    aged.wait_for_the_scrubber();
     (aged, paths)
 }

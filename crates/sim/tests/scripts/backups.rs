@@ -104,6 +104,22 @@ fn a_refilled_node_offers_no_shard_to_a_backup_until_its_files_hold_the_history(
     assert!(stored(&mut script, 2).is_whole(0));
 }
 
+/// It has no vote yet, so it does not count as a node that lacks the shard.
+#[test]
+fn nor_does_a_learner() {
+    let (mut script, _) = with_history(4, 3, 5);
+    let replicas = script.replicas(0);
+    let learner = script.others(&replicas)[0];
+    script.world.machine(learner).slow_disk_ms = 20;
+    script.world.kill(replicas[2]);
+    let give_up_at = script.world.now() + 60_000;
+    while script.world.core(learner).unwrap().pin_files().cuts.iter().all(|it| it.index == 0) {
+        assert!(script.world.now() < give_up_at, "it never offered the shard");
+        script.world.sleep(1);
+    }
+    assert!(stored(&mut script, learner).is_whole(0));
+}
+
 pub fn restore(script: &mut Script, backup: Backup) {
     script.world.cuts.clear();
     script.world.drop_frames();

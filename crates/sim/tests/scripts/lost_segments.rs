@@ -44,6 +44,16 @@ fn sealed_segments(script: &mut Script, node: NodeId) -> Vec<String> {
 /// and it has nothing of the next term. Two more disks are wiped, and one replica was away throughout.
 #[test]
 fn an_old_leader_lends_the_end_of_its_term() {
+    lose_the_end_of_a_term(false);
+}
+
+/// It also loses its vote. What is left of its claims is then of a later term, and does not reach the last entry.
+#[test]
+fn an_old_leader_lends_an_end_that_the_holder_had_only_accepted() {
+    lose_the_end_of_a_term(true);
+}
+
+fn lose_the_end_of_a_term(is_unclaimed: bool) {
     let mut script = with_a_segment_for_each_batch();
     let nodes = script.replicas(0);
     let (leader, absent, holder) = (nodes[0], nodes[1], nodes[2]);
@@ -53,8 +63,20 @@ fn an_old_leader_lends_the_end_of_its_term() {
     let kept = sealed_segments(&mut script, holder);
     let early = script.approved(holder);
     script.world.sleep(1000);
-    let lost = sealed_segments(&mut script, holder).split_off(kept.len());
+    if is_unclaimed {
+        script.world.cuts.extend(nodes.iter().map(|id| (*id, leader)));
+        script.world.submit(leader, 0, script.founding("last").1);
+        script.world.sleep(50);
+    }
+    let mut lost = sealed_segments(&mut script, holder).split_off(kept.len());
     script.world.kill(leader);
+    script.world.cuts.clear();
+    let last_index = |script: &Script| script.world.replica(holder, 0).unwrap().last_index();
+    let end = last_index(&script);
+    while is_unclaimed && last_index(&script) == end {
+        lost = sealed_segments(&mut script, holder).split_off(kept.len());
+        script.world.sleep(1);
+    }
     let late = script.approved(holder);
 
     script.cut_power(&nodes[2..]);
