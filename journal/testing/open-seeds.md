@@ -173,10 +173,20 @@ Schedules shift with each cure, so these seeds were not run again.
 | 600003517; by its message 601003508 | Simulator | The stage of the sleeper wiped two replicas of another shard, whose third was the sleeper | It waits until no shard would need the sleeper |
 | 601001408 | Judge | The operator waited 11 s for one answer, and no node was started or observed meanwhile. So a node that had just started passed for long sound | A node that was down at the last look was unsound until this one |
 | 601003527 | Product, though we first blamed the judge | Two replicas of five dropped expired logs on full disks, and a third was wiped. The feed told of a `loss`, since most logs were empty. The judge counted the first two as restarts | None, and no test. The judge was made to excuse it, and a second reader had that undone |
-| 600001926 | Product, slow | A shard's replicas all restarted, one on a disk from an abandoned timeline. That node stopped only 9.8 s after the links had healed, and the shard then served. By reading, only random gossip with a sure node can stop it | None, and no test |
+| 600001926 | Product, slow | A shard's replicas all restarted, one on a disk from an abandoned timeline. That node stopped only 9.8 s after the links had healed, and the shard then served. It kept fetching from a replica that was unsure too | [M90](../consensus/bugs/m90-a-fetch-stuck-to-another-timeline.md) |
 
 At `f97a2681`, a run from 700000000 accepted terms that lay too far ahead. In 700000877, 700000946, 700001374 and 700001727, a fast clock [widened the window to submit](../rules/bugs/m64-a-deadline-past-the-longest-life.md#the-window-to-submit), which was the product's fault.
 Seeds 700003948, 700004677 and 700004830 gave the same message, and were not traced. All seven pass there with that fix alone, and so do 600 from 710000000.
+
+Seed 603001992 was noted as stalling at `16625378`. It passes there, and at `10c7c7fd` and `f663cd07`, so the run was probably of a commit before its rebase. That stall stays untraced.
+
+The slow answers of 80019051, 61000807, 73004919 and 320011776 still have no script, since we could not bring them about on today's code. We did not replay them at their own commits.
+
+| Tried | Runs | Worst |
+|---|---|---|
+| A leader dies in silence | 1,600 | A new one after 1,085 ms. The next worst was 760 ms |
+| Its link slows to 400 or 700 ms, and a node outside the shard reads | 270 | Reads were slow until 2.8 s. A first read after 3.3 s waited 791 ms, which may be the case of 80019051 |
+| Its slow disk is first touched by a search | 30 | The open took 1,454 ms |
 
 ## Three seeds of 0.4.0
 

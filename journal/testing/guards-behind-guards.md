@@ -1,0 +1,36 @@
+# Guards behind guards
+
+> Why tests stopped reaching the guards that they were written for, and what reaches each now.
+
+Most of these tests still passed for a true reason. A later fix had put a second guard in front of the first, so the first could be removed unnoticed. A model traced each. No guard was dead.
+
+| Planted bug | What hid the guard | What reaches it |
+|---|---|---|
+| `a-start-matches-its-log-by-term-alone` | A restored leader logs no open before its peers answer. After a leap of its time of day, it logs nothing at all | A founding, with the time of day restored too |
+| `a-restarts-gap-begins-at-the-last-entry` | The gap of a known loss has no start. A woken leader steps down if both followers have restarted. And a unanimous election drops its tail | Old disks, and one follower at a time. **The patch must keep that tail too,** so it plants two faults. The guard stays, since old logs must replay as they did |
+| `half-the-fleet-may-be-blank`, `empty-founders-are-enough` | No election begins while half of a shard's disks are empty | Two tests of the witness alone |
+| `node-peers-not-recalled` | The same | The founders must also stay silent once they are accepted as empty. `a_founder_that_was_called…` still passes with it, probably since the node itself refuses reads while it knows of later nodes. `founders_that_have_begun_again…` fails with it, but only because a node exits |
+| `a-blank-witness-counts` | The same | Its two tests fail only because the status never advises `--accept-empty`. Their 503 shows nothing, and once accepted those founders may rightly begin again |
+| `an-entry-is-dated-by-a-fast-clock` | An open waits until the fast clocks are corrected | A founding, which is dated and does not wait |
+| `a-failed-read-is-a-denial` | A node that reads no segment answers no peer | It fails to read one segment alone |
+| `backup-takes-an-unwritten-history` | A voter that lacks its history is left out anyway | A learner |
+| `a-claim-outranks-the-next-entry` | Peers settle the rivalry, and the foreign end is set aside | The segment before that end is lost |
+| `repair-cannot-name-the-end-of-a-term` | The holder's own claims name that end | It had only accepted the last entry, and loses its vote too |
+| `parked-polls-fill-the-router` | Overtaken frames passed for lost ones. The copies of the polls filled the leader's places, so all were answered within 2.2 s | Frames keep their order, and the test counts the polls |
+| `consensus-forgotten-voter-wins` | Not traced. The script also passes if the winner never yields | Only the test in consensus. The script now has no planted bug |
+
+## The simulator
+
+The vetting now kills a node itself in half its runs, and CI demands that case. `a-dead-peer-condemns-a-segment` fails there.
+
+The operator corrects a slow clock only for a request that is truly late. No planted bug shows that this bites. One that made every request wait beside any disputed clock failed one seed of 300, and by another judge.
+
+## The independent check
+
+- Opens with references never reached the rule for `on_hold`. They do now, and a loss excuses it only until a rotation that was proposed afterwards.
+- A vote cannot carry a `generation_id`. So `unsettled` for an id that is "not on record" now counts as a denial of an acknowledged item.
+- `frozen` is allowed only from the old quorum's approvals, and is demanded from the reply that shows them. It is also demanded after a restore, and after the removal of a reported key.
+- The old load read almost no approval while a revocation waited, and an epoch counted as possibly live from any rival's first vote. Both had to change before anything was demanded.
+- The load must revoke a key that one rival accused and another only removed. Otherwise the committee stays held, and the executor misses its 45 s.
+
+Records of builds from before the holds of M32, M36 and T1 now fail. Seven of the eight samples are from before T1's, so their tests switch that one demand off.
