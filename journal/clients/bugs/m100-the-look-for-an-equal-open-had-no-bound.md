@@ -15,4 +15,4 @@
 
 **Cost.** P1 remains in a busy committee, and for what two seconds do not reach.
 
-**Test.** `test_no_flood_lengthens_the_look_for_an_equal_open` failed before. The quota and the rerun have only the tester's scripts.
+**Test.** `test_no_flood_lengthens_the_look_for_an_equal_open` failed before. The quota and the rerun have only the tester's scripts. The first now passes. The second doubles one open of 257.
