@@ -17,6 +17,7 @@ Most of these tests still passed for a true reason. A later fix had put a second
 | `a-claim-outranks-the-next-entry` | Peers settle the rivalry, and the foreign end is set aside | The segment before that end is lost |
 | `repair-cannot-name-the-end-of-a-term` | The holder's own claims name that end | It had only accepted the last entry, and loses its vote too |
 | `parked-polls-fill-the-router` | Overtaken frames passed for lost ones. The copies of the polls filled the leader's places, so all were answered within 2.2 s | Frames keep their order, and the test counts the polls |
+| `order-outruns-its-fence` | Probably the wait until the order is stored, in which the fence gets far enough | Slower disks, and a look at the witness as the order is confirmed. The shard itself still comes to no harm |
 | `consensus-forgotten-voter-wins` | Not traced. The script also passes if the winner never yields | Only the test in consensus. The script now has no planted bug |
 
 ## The simulator
