@@ -79,7 +79,7 @@ With it, 8 fail, all at a first payment: 44660, 57989, 66707, 89840, 123863, 126
 
 That explanation was wrong, as a trace of each join and grant showed. In nine of the eleven, a skip killed a long-lived program. The first payments that it cut joined the line again as the newest, and buried the committee that had just come.
 In 66707 and 169120, committees that had once been prompt took the kept place and turned slow, while the ordinary places went to the crowd by turns. The last rows of the table are the fixes.
-The limit itself is real, but only for committees that do arrive together.
+The limit itself is real, but only for committees that do arrive together. `a_first_payment_does_not_wait_for_a_crowd_that_came_with_it` is expected to fail.
 
 ## Incidents without a mark
 

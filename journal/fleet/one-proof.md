@@ -52,7 +52,7 @@ My first version noted those numbers against the list as it was on the disk. If 
 
 **Two are open.** Founders that were not called go on, although the one that was could tell them. And founders that have begun again and changed their own roster
 have a fork of the same length, so a later node's proof starts from a version that they have passed. They refuse it and serve old epochs for ever. The handshake should compare
-the rosters' hashes, and pass the proof on. A wiped later node that starts beside such founders also stayed `catching up` in 3 runs of 11, until it was restarted; that is not traced.
+the rosters' hashes, and pass the proof on. A wiped later node that starts beside such founders also stayed `catching up` in 3 runs of 11, until it was restarted; that is not traced. A test that was written for it in 0.9.0 passed 20 times of 20.
 
 **At one moment.** A disk stops counting as lost once its node has caught up. So the holders can be wiped in turn, each answering with nothing. The sweep
 had a guard of its own: answering it ended a catch-up, and there is no leader until it is over. That does nothing for an order, whose shard may well have a leader.

@@ -121,3 +121,16 @@ impl Client {
         }
     }
 }
+
+/// At one request a second, beside a feed's idle poll of each of 64 shards.
+#[test]
+#[should_panic(expected = "open bug U3: ")]
+fn a_refused_read_does_not_wait_behind_idle_polls() {
+    let (mut line, gap) = (Line::default(), Duration::from_secs(2));
+    // The line is not empty, however slowly this test runs.
+    let first = *line.last_turn.insert(Instant::now() + Duration::from_secs(3600));
+    line.last_gap = gap;
+    (0..64).for_each(|_| assert!(line.turn_behind_others().is_some()));
+    let wait = line.next_turn(gap, Instant::now()).unwrap() - first;
+    assert!(wait <= 2 * gap, "open bug U3: it waits {wait:?}");
+}

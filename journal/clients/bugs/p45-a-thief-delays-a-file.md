@@ -19,3 +19,4 @@ That is fixed: it now lists the proposals of all our own committees, at one more
 
 With `--freeze`, the [reports](../stopping-a-key.md#nothing-waits-for-anything-else) go to a file of their own, or out at once, before any committee is read.
 `neither_a_file_nor_the_stolen_key_alone_waits_for_the_thiefs_own_committees` replaces the expected failure. A file without `--freeze` is still written last, since its removals need each chain.
+`a_file_of_removals_does_not_wait_for_the_thiefs_own_committees` shows that, and is expected to fail.

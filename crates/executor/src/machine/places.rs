@@ -150,3 +150,19 @@ fn a_committee_whose_first_payment_was_cut_does_not_pass_one_that_came_later() {
     places.join(cut, false, 11);
     assert_eq!(places.grant(11), Some(later));
 }
+
+/// Nothing tells it from the others, whose first payments all hang.
+#[test]
+#[should_panic(expected = "open bug T12: ")]
+fn a_first_payment_does_not_wait_for_a_crowd_that_came_with_it() {
+    let names = Vec::from_iter((0..500).map(|nth| format!("c{nth}").parse::<Name>().unwrap()));
+    let mut places = Places::new(8);
+    names.iter().for_each(|name| places.join(*name, false, 0));
+    let granted_at = (0..1000).map(|round| round * PATIENCE).find(|now| {
+        let granted = Vec::from_iter(std::iter::from_fn(|| places.grant(*now)));
+        granted.iter().for_each(|name| places.free(*name));
+        granted.contains(&names[250])
+    });
+    let wait_ms = granted_at.expect("it is tried in the end");
+    assert!(wait_ms <= NEW_FOR, "open bug T12: it waited {wait_ms} ms");
+}

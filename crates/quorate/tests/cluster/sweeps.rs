@@ -197,6 +197,33 @@ fn founders_that_have_begun_again_stop_once_a_later_node_calls() {
 }
 
 #[test]
+fn a_wiped_later_node_that_starts_beside_founders_that_began_again_needs_no_restart() {
+    let network = Network::up(3, 3);
+    let first_contacts = fs::read(network.contacts()).unwrap();
+    let later = network.cluster.grow(6).unwrap();
+    let (committees, contacts) =
+        (network.found_committees(), fs::read(network.contacts()).unwrap());
+    later[1..].iter().for_each(|id| network.cluster.pause(*id).unwrap());
+    network.wipe(&later[..1]);
+    network.accept_empty(later[0]);
+    network.reinstall(&[0, 1, 2]);
+    fs::write(network.contacts(), first_contacts).unwrap();
+    (0..3).for_each(|id| network.cluster.start(id).unwrap());
+    let is_ready = |id| network.get(id, "/readyz").starts_with("HTTP/1.1 200");
+    (0..3).for_each(|id| until("it is ready", || is_ready(id)));
+    fs::write(network.contacts(), contacts).unwrap();
+    network.cluster.start(later[0]).unwrap();
+    assert_eq!(network.first_answer(&later[..1], &committees), None);
+
+    network.wipe(&[0, 1, 2]);
+    later[1..].iter().for_each(|id| network.cluster.resume(*id).unwrap());
+    (0..3).for_each(|id| network.accept_empty(id));
+    (0..3).for_each(|id| network.cluster.start(id).unwrap());
+    until("it has caught up", || is_ready(later[0]));
+    network.check_epochs(&committees);
+}
+
+#[test]
 fn a_founder_that_was_called_answers_nothing_beside_those_that_were_not() {
     let (network, later, committees, first_contacts) = reinstall_the_founders();
     fs::write(network.contacts(), first_contacts).unwrap();

@@ -77,6 +77,18 @@ fn a_thaw_is_barred_after_a_removal_that_is_short_of_votes() {
     assert_eq!(desk.json(&format!("quorate rotation show treasury {thaw}"))["outcome"], "barred");
 }
 
+/// Opening the pipe returns once the command has come to read that committee.
+#[test]
+#[should_panic(expected = "open bug P45: ")]
+fn a_file_of_removals_does_not_wait_for_the_thiefs_own_committees() {
+    let desk = treasury(ONE_NODE);
+    found_endless(&desk);
+    let _filing = Running::start(&desk, "quorate key revoke carol.pub --out revoke.json");
+    let look = "exec 3> $(ls home/pins/*/zq.pin); sleep 5; ls";
+    let files = desk.ok(&format!("timeout 120 sh -c '{look}'"));
+    assert!(files.contains("revoke.json"), "open bug P45: nothing is written meanwhile");
+}
+
 #[test]
 fn neither_a_file_nor_the_stolen_key_alone_waits_for_the_thiefs_own_committees() {
     let desk = treasury(ONE_NODE);
