@@ -50,7 +50,7 @@ A fix that needs level 7 leaves the bug in a fleet that has not finished its upg
 
 | Item | Verdict | Where |
 |---|---|---|
-| H14: waiting rotations pass the budget | Open | `so_do_waits_in_committees_that_have_revoked_many_keys` |
+| H14: waiting rotations pass the budget | Open | Most is fixed. `so_do_first_reports_and_proposals_together` |
 | L4: two write-offs add up to half a roster | Limit | It takes an [untrue write-off][promises] |
 | J4: a stand-in wins beside logs that end at its base | Not reproduced | `it_can_do_so_though_the_voter_has_no_record_of_that_commit` reaches such logs, and the shard recovers |
 | A sweep through one bridge | Fixed | E42, `a_restarted_shard_sweeps_through_its_one_bridge` |
@@ -130,13 +130,13 @@ A fix that needs level 7 leaves the bug in a fleet that has not finished its upg
 | T25: a stranger's genesis is trusted | Fixed | E17, `waiting_needs_a_genesis_that_somebody_chose` |
 | T1, P40: a stolen key is removed and not revoked | Limit | T1 fixed it for a reported key, and in a freeze. Otherwise the members sign just what they do for a routine removal |
 | Y13, T9: one reference in two spellings | Open | E22 fixed new ones. `so_does_one_that_was_stored_with_a_selector` |
-| Y12: a fresh machine repeats every payment | Open | Only with no restart: `a_running_machine_that_has_gone_back_to_before_its_first_run_repeats_no_payment` |
+| Y12: a fresh machine repeats every payment | Fixed | `a_running_machine_that_has_gone_back_to_before_its_first_run_repeats_no_payment` |
 | P1, T24: an open is repeated elsewhere | Open | `a_killed_open_that_is_still_on_its_way_is_not_made_again` |
 | A restore loses a revocation | Fixed | M36 |
 | P13: a skipped reference is paid after a restore | Fixed | A paid one is for the [program's own record][streams] |
 | Y34: a drill closes proving beside the live fleet | Limit | E31 and M26 fixed what a node can see. A fleet that is out of reach [looks dead][backup] |
 | C1: lines that were read are paid after a freeze | Limit | E15 takes back unread ones. [Streams][streams] |
-| C7: a detached child pays on | Fixed | E46, `a_detached_child_with_no_environment_ends_with_its_failed_payer` |
+| C7: a detached child pays on | Open | E46 fixed most. `so_does_one_that_sets_a_lower_limit` |
 | T4: a restart cancels a revocation | Fixed | M32 holds the approvals |
 | A thief is paid while a recovery waits | Open | M32 fixed the rest. `a_thief_who_has_the_rotation_quorum_cannot_pardon_himself` |
 | N1 to N3: payers of 0.3.0 pay a thief | Limit | They send no request first. The [upgrade](../../docs/operations.md#from-070-or-earlier) has the step |
@@ -154,10 +154,10 @@ A fix that needs level 7 leaves the bug in a fleet that has not finished its upg
 | T14: a revoked key spoils an open decision | Open | `a_revoked_key_cannot_spoil_an_honest_decision_that_was_open` |
 | P41, P45: a thief's own committees delay his revocation | Open | `a_file_of_removals_does_not_wait_for_the_thiefs_own_committees` |
 | P2, H4: a thief uses up a shared token | Fixed | E23 and M60, `a_thief_who_uses_up_the_tokens_quota_is_revoked_all_the_same` |
-| H11, H22: a lone removal finds no room | Open | `so_is_a_removal_that_has_yet_to_gather_its_votes` |
+| H11, H22: a lone removal finds no room | Fixed | `so_is_a_removal_that_has_yet_to_gather_its_votes` |
 | U3: an executor of many shards starves under a low rate | Open | `a_refused_read_does_not_wait_behind_idle_polls` |
 | T12, T27: a first payment waits behind hung programs | Open | `a_first_payment_does_not_wait_for_a_crowd_that_came_with_it`. The pages that come twice on a full link have no test |
-| One tenant's floods hold others up | Fixed | M8, M58 and M60. The floods were not measured again |
+| One tenant's floods hold others up | Open | M8, M58 and M60 fixed most. `so_does_a_flood_of_large_ones`. The floods were not measured again |
 | J23: a stranger keeps an inbox waiting for its turn | Open | `nor_does_it_keep_another_waiting` |
 | J18: an inbox never catches up under repeated faults | Not reproduced | Not rerun at that size |
 | A loop stayed saturated after three pauses | Not reproduced | Seen once, at `72d8b2a` |

@@ -190,7 +190,9 @@ fn no_date_is_before_the_earliest_of_its_true_time_however_often_the_clocks_are_
     shard.now = true_ms;
     shard.restart();
     let dating = history(&mut shard).dating.unwrap();
-    assert_eq!(dating.offsets.len(), 128);
+    // A merged row may follow one of no length, which has its peak.
+    let rows = Vec::from_iter(dating.offsets.chunk_by(|a, b| a.uptime_ms == b.uptime_ms));
+    assert_eq!((rows.len(), rows.iter().map(|it| it.len()).max()), (128, Some(2)));
     // This uptime is exact, so it needs no slack.
     for (at_ms, date_ms) in dated {
         assert!(dating.earliest_date_ms(at_ms + Dating::SLACK_MS) <= date_ms);
