@@ -96,7 +96,9 @@ fn two_replicas_that_kept_running_serve_without_the_third_once_their_link_is_men
 fn so_they_do_if_the_third_dies_before_the_second_has_caught_up() {
     for relay_ms in (0..8000).step_by(250) {
         let answer = open_after_a_relay_that_ran_for(relay_ms, 0, 0..2);
-        assert!(answer.is_ok(), "open bug K3: they wait for a relay that ran for {relay_ms} ms");
+        let waits = matches!(answer, Err(Failure::Unknown(Unknown::WaitingForReplicas { .. })));
+        assert!(!waits, "open bug K3: they wait for a relay that ran for {relay_ms} ms");
+        answer.unwrap();
     }
 }
 
