@@ -8,19 +8,16 @@
 //! and what it has not seen bars nothing. `journal/clients/bugs/p1-a-killed-open-is-made-twice.md` has the rest.
 
 use crate::watch::{Reads, Source};
-use crate::{Error, Moment, Service, lock};
-use foldhash::HashMap;
+use crate::{Error, Moment, Service};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{DecisionView, Outcome, Tally};
 use quorate_protocol::{Id, MAX_PAGE, Millis, Name, Payload, Reply, Request, Topic};
-use std::collections::BTreeMap;
-use std::{fmt, mem, sync::Mutex};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 /// A decision that has ended counts for so long after it opened.
 const RECENT_MS: Millis = 60 * 60_000;
-/// A committee whose recent history is over a page is not looked at again for so long.
-const BUSY_MS: Millis = 60_000;
 /// Past the first few, no certificate is asked for after so long, as under a quota.
 const FETCHING_MS: Millis = 2000;
 /// Each takes a certificate, since a list has no payloads. A killed open is among its opener's last.
@@ -30,7 +27,6 @@ const SHORT_HISTORY: u32 = 32;
 /// A list names an opener as its epoch does, so each epoch takes a read.
 const MOST_EPOCHS: usize = 8;
 const FETCHES_AT_ONCE: usize = 8;
-const LEAST_REMEMBERED: usize = 1 << 18;
 
 /// What an open asks: its payload, under its rule.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,116 +59,67 @@ impl fmt::Display for Equal {
     }
 }
 
-/// What one caller knows of decisions that have no reference.
-#[derive(Default)]
-pub struct Equals {
-    known: Mutex<[HashMap<Hash, Known>; 2]>,
-    busy_until_ms: Mutex<HashMap<Name, Millis>>,
+/// The questions that these keys must not ask again without a reference. With no keys, any opener counts.
+/// The caller means to repeat the opens that it has `reported`, which go by the hashes in their ids.
+///
+/// It is the node's word, which can cause a refusal and nothing else.
+pub async fn barred(
+    (lists, service): (&impl Source, &impl Service),
+    committee: Name,
+    openers: &[PublicKey],
+    reported: &BTreeSet<Hash>,
+) -> Result<BTreeMap<Question, Equal>, Error> {
+    let (mut latest, mut names) = (Vec::new(), BTreeMap::new());
+    for view in recent(lists, committee).await?.into_iter().rev() {
+        let DecisionView { id, opener, tally: Tally { epoch, outcome, .. }, .. } = view;
+        let is_void = matches!(outcome, Outcome::Rejected | Outcome::Withdrawn | Outcome::Expired);
+        if is_void || view.reference.is_some() || reported.contains(&id.hash()) {
+            continue;
+        }
+        if !openers.is_empty() && !names.contains_key(&epoch) && names.len() < MOST_EPOCHS {
+            names.insert(epoch, names_in(service, committee, epoch, openers).await?);
+        }
+        if openers.is_empty() || names.get(&epoch).is_some_and(|it| it.contains(&opener)) {
+            latest.push(Equal { id, outcome });
+        }
+    }
+    let until_ms = service.now().uptime_ms + FETCHING_MS;
+    let has_time = |nth| nth < FETCHES_AT_ONCE || service.now().uptime_ms < until_ms;
+    let numbered = (0..MOST_COMPARED).zip(latest);
+    let latest = numbered.map_while(|(nth, it)| has_time(nth).then_some(it));
+    let question = |it: Equal| async move {
+        let open = service.certificate(committee, it.id).await?.open.body;
+        Ok((Question::of(&open.payload, open.rule), it))
+    };
+    // The retention or a loss may have taken its signatures, and nobody can then prove it to a payer.
+    let is_gone =
+        |why: &Error| matches!(why, Error::Failure(why) if crate::feed::why_gone(why).is_some());
+    let found = stream::iter(latest).map(question).buffered(FETCHES_AT_ONCE);
+    found.filter(|it| std::future::ready(!it.as_ref().is_err_and(is_gone))).try_collect().await
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Known {
-    Own,
-    Asks(Question),
-}
-
-impl Equals {
-    /// The caller knows of this open, so it means any equal one that it signs later.
-    pub fn note_own(&self, id: Id) {
-        self.note(id, Known::Own);
-    }
-
-    /// It forgets the oldest, which can then only cause a refusal.
-    pub fn is_own(&self, id: Id) -> bool {
-        self.known(id) == Some(Known::Own)
-    }
-
-    fn note(&self, id: Id, known: Known) {
-        let [newer, older] = &mut *lock(&self.known);
-        if newer.len() >= LEAST_REMEMBERED {
-            *older = mem::take(newer);
-        }
-        newer.insert(id.hash(), known);
-    }
-
-    fn known(&self, id: Id) -> Option<Known> {
-        lock(&self.known).iter().find_map(|it| it.get(&id.hash()).copied())
-    }
-
-    /// The questions that these keys must not ask again without a reference. With no keys, any opener counts.
-    ///
-    /// It is the node's word, which can cause a refusal and nothing else.
-    pub async fn barred(
-        &self,
-        (lists, service): (&impl Source, &impl Service),
-        committee: Name,
-        openers: &[PublicKey],
-    ) -> Result<BTreeMap<Question, Equal>, Error> {
-        let (mut latest, mut names) = (Vec::new(), BTreeMap::new());
-        for view in self.recent(lists, committee).await?.into_iter().rev() {
-            let DecisionView { id, opener, tally: Tally { epoch, outcome, .. }, .. } = view;
-            let is_void =
-                matches!(outcome, Outcome::Rejected | Outcome::Withdrawn | Outcome::Expired);
-            if is_void || view.reference.is_some() || self.is_own(id) {
-                continue;
-            }
-            if !openers.is_empty() && !names.contains_key(&epoch) && names.len() < MOST_EPOCHS {
-                names.insert(epoch, names_in(service, committee, epoch, openers).await?);
-            }
-            if openers.is_empty() || names.get(&epoch).is_some_and(|it| it.contains(&opener)) {
-                latest.push(Equal { id, outcome });
-            }
-        }
-        let until_ms = service.now().uptime_ms + FETCHING_MS;
-        let has_time = |nth| nth < FETCHES_AT_ONCE || service.now().uptime_ms < until_ms;
-        let numbered = (0..MOST_COMPARED).zip(latest);
-        let latest = numbered.map_while(|(nth, it)| has_time(nth).then_some(it));
-        let question = |it: Equal| async move {
-            if let Some(Known::Asks(question)) = self.known(it.id) {
-                return Ok((question, it));
-            }
-            let open = service.certificate(committee, it.id).await?.open.body;
-            let question = Question::of(&open.payload, open.rule);
-            self.note(it.id, Known::Asks(question));
-            Ok((question, it))
-        };
-        // The retention or a loss may have taken its signatures, and nobody can then prove it to a payer.
-        let is_gone = |why: &Error| matches!(why, Error::Failure(why) if crate::feed::why_gone(why).is_some());
-        let found = stream::iter(latest).map(question).buffered(FETCHES_AT_ONCE);
-        found.filter(|it| std::future::ready(!it.as_ref().is_err_and(is_gone))).try_collect().await
-    }
-
-    /// The decisions that are open or recent, oldest first. None, if the committee is too busy.
-    async fn recent(
-        &self,
-        source: &impl Source,
-        committee: Name,
-    ) -> Result<Vec<DecisionView>, Error> {
-        let (lists, now) = (Reads(source.clone()), Moment::now());
-        if lock(&self.busy_until_ms).get(&committee).is_some_and(|it| now.uptime_ms < *it) {
+/// The decisions that are open or recent, oldest first. None, if the committee is too busy.
+async fn recent(source: &impl Source, committee: Name) -> Result<Vec<DecisionView>, Error> {
+    let (lists, now) = (Reads(source.clone()), Moment::now());
+    let oldest = lists.history(committee, None, SHORT_HISTORY).await?;
+    let since_ms = oldest.dating.map_or(now.wall_ms, |it| it.now_ms).saturating_sub(RECENT_MS);
+    let mut views = oldest.decisions;
+    if oldest.next.is_some() {
+        let start = Id::from_parts(Hash::ZERO, since_ms << 16);
+        let recent = lists.history(committee, Some(start), MAX_PAGE).await?;
+        if recent.next.is_some() {
             return Ok(Vec::new());
         }
-        let oldest = lists.history(committee, None, SHORT_HISTORY).await?;
-        let since_ms = oldest.dating.map_or(now.wall_ms, |it| it.now_ms).saturating_sub(RECENT_MS);
-        let mut views = oldest.decisions;
-        if oldest.next.is_some() {
-            let start = Id::from_parts(Hash::ZERO, since_ms << 16);
-            let recent = lists.history(committee, Some(start), MAX_PAGE).await?;
-            if recent.next.is_some() {
-                lock(&self.busy_until_ms).insert(committee, now.uptime_ms + BUSY_MS);
-                return Ok(Vec::new());
-            }
-            let topic = Topic::Committee(committee);
-            let pending = Request::Pending { topic, after: None, limit: MOST_COMPARED as u32 };
-            let Reply::Items(open) = source.read(pending).await? else {
-                return Err(crate::error::invalid("the reply is of the wrong kind"));
-            };
-            let older = open.decisions.into_iter().filter(|it| it.id.stamp() < start.stamp());
-            views = older.chain(recent.decisions).collect();
-        }
-        views.retain(|it| it.tally.outcome == Outcome::Open || it.opened_ms > since_ms);
-        Ok(views)
+        let topic = Topic::Committee(committee);
+        let pending = Request::Pending { topic, after: None, limit: MOST_COMPARED as u32 };
+        let Reply::Items(open) = source.read(pending).await? else {
+            return Err(crate::error::invalid("the reply is of the wrong kind"));
+        };
+        let older = open.decisions.into_iter().filter(|it| it.id.stamp() < start.stamp());
+        views = older.chain(recent.decisions).collect();
     }
+    views.retain(|it| it.tally.outcome == Outcome::Open || it.opened_ms > since_ms);
+    Ok(views)
 }
 
 async fn names_in(

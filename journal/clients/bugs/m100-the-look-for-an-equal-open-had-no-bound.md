@@ -6,7 +6,7 @@
 
 **Cause.** The look read the whole last hour, and up to 256 certificates. Each new open also pushed an older one out of those 256.
 
-**Fix.** It reads three pages at most. If the last hour is more than one, it sees nothing, and that process does not look again for a minute. It fetches certificates for two seconds, and the open then waits for its credential's rate. A caller's own opens no longer count among the 256.
+**Fix.** It reads three pages at most. If the last hour is more than one, it sees nothing. It fetches certificates for two seconds. A caller's own opens no longer count among the 256. The libraries no longer look at all.
 
 | Option | Why not |
 |---|---|
@@ -15,4 +15,4 @@
 
 **Cost.** P1 remains in a busy committee, and for what two seconds do not reach.
 
-**Test.** `test_no_flood_lengthens_the_look_for_an_equal_open` failed before. The quota and the rerun have only the tester's scripts. The first now passes. The second doubles one open of 257.
+**Test.** `test_no_flood_lengthens_the_look_for_an_equal_open` failed before, and passed while Python still looked. It now guards only against a new look there. No test counts the command line's reads.

@@ -24,17 +24,20 @@ So equal opens take turns, by a lock on a file, and the later one goes on only i
 
 We had argued that nobody can tell a repeated open from a second, equal payment. A model that read the argument answered that both can be refused for a while, since whoever wants the second can give a reference.
 
-**Fix.** Before an open with no reference, [the client core](../../../crates/client-core/src/equals.rs) looks for an equal decision by that opener that is open or under an hour old. It refuses unless this home has reported that one, or this process has sent it.
-Python and TypeScript had no guard at all, even on one machine. A draft for a file has no opener yet, so anyone's decision bars it.
+**Fix.** Before an open with no reference, [the client core](../../../crates/client-core/src/equals.rs) looks for an equal decision by that opener that is open or under an hour old. It refuses unless this home has reported that one. Only the command line does this.
+A draft for a file has no opener yet, so anyone's decision bars it.
 
 | Option, by reading only | Why not |
 |---|---|
 | The service refuses equal opens | It cannot know which opens were reported. So it would refuse every program of 0.8.0 that opens one payload twice, as the simulator's load and most of our tests do. It alone would see an open that is still on its way |
 | The client derives a reference from the payload and a count | Payers keep references as their record. The count starts again past the retention, so a payer would pass over a new payment |
-| A library looks only before its first open | A queue gives a dead worker's job to one that has long been running |
 
-**Cost.** Each such open, or batch of them, takes one more read in a committee with a short history, and three in another. It also takes a certificate for each of up to 256 decisions that the opener made elsewhere. It waits whenever the history does. We did not measure the rate. An open with a reference costs what it did.
+**What we undid.** Python and TypeScript first looked too, and refused what another *process* had opened. That refused sound programs of 0.8.0, such as two workers with one key, or the first case of E40.
+Their opens also waited whenever lists do, where the promises say that opens go on. And the look [has to be blind](m100-the-look-for-an-equal-open-had-no-bound.md) in a busy committee, which is where libraries are used.
+A library has no home, and so cannot know what it has reported. It takes each call for a new open again, as its manual says.
 
-**Left.** The look cannot see an open that is still on its way, or was lost, or has ended and is over an hour old, or lies beyond [its bounds](m100-the-look-for-an-equal-open-had-no-bound.md). `submit`, Rust's `Client::open` and the bare APIs send what was signed, and do not look.
+**Cost.** Each such open takes one more read in a committee with a short history, and three in another. It also takes a certificate for each of up to 256 decisions that the opener made elsewhere. It waits whenever the history does. We did not measure the rate. An open with a reference costs what it did.
 
-**Tests.** In [`repeated_opens.rs`](../../../crates/quorate/tests/users/repeated_opens.rs), the first was expected to fail and now passes. The last is expected to fail, for an open on its way. Python's is `test_an_open_with_no_reference_repeats_none_of_another_process`.
+**Left.** The look cannot see an open that is still on its way, or was lost, or has ended and is over an hour old, or lies beyond [its bounds](m100-the-look-for-an-equal-open-had-no-bound.md). `submit`, the libraries and the bare APIs send what was signed, and do not look.
+
+**Tests.** In [`repeated_opens.rs`](../../../crates/quorate/tests/users/repeated_opens.rs), the first was expected to fail and now passes. The last is expected to fail, for an open on its way. So is Python's `test_an_open_with_no_reference_repeats_none_of_another_process`.

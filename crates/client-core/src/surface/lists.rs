@@ -22,7 +22,6 @@ const LIMIT_PAUSE: Duration = Duration::from_secs(1);
 pub(super) struct Lists {
     host: Host,
     shard_count: u32,
-    tries_at_a_limit: usize,
     left_out: Arc<Mutex<BTreeSet<LeftOut>>>,
 }
 
@@ -40,12 +39,7 @@ fn malformed(why: impl ToString) -> Failure {
 
 impl Lists {
     pub fn new(host: Host, shard_count: u32) -> Self {
-        Self { host, shard_count, tries_at_a_limit: TRIES_AT_A_LIMIT, left_out: Arc::default() }
-    }
-
-    /// For one committee's lists, within the host's own timeout.
-    pub fn without_patience(host: Host) -> Self {
-        Self { tries_at_a_limit: 1, ..Self::new(host, 0) }
+        Self { host, shard_count, left_out: Arc::default() }
     }
 
     /// Every live epoch, or those that hold `key`.
@@ -72,7 +66,7 @@ impl Lists {
     }
 
     async fn fetch(&self, ask: Ask) -> Result<Vec<u8>, Failure> {
-        for _ in 1..self.tries_at_a_limit {
+        for _ in 1..TRIES_AT_A_LIMIT {
             match self.host.fetch(ask.clone()).await {
                 Err(Failure::Refused(Refusal::LimitReached { .. })) => {
                     self.pause(LIMIT_PAUSE).await

@@ -5,7 +5,6 @@
 //! answers `null` if its time is up. It answers with neither if the ask's permit lapsed before any attempt.
 
 mod looks;
-mod repeats;
 
 use super::task::{Ask, ErrorBody, Host};
 use super::{newer, parse};
@@ -114,9 +113,6 @@ pub(super) struct Sending {
     request: Request,
     #[serde(skip)]
     guard: Option<Guard>,
-    /// The look for an equal open may have used up its credential's rate.
-    #[serde(skip)]
-    waits_for_rate: bool,
     /// Some copy has had no answer. Otherwise the host may send it again as the only one.
     in_doubt: bool,
     reply: Option<Box<RawValue>>,
@@ -129,14 +125,11 @@ impl Sending {
         let in_doubt = !is_only_copy || doubts.holds(&request);
         // The task may be dropped while a copy is on its way.
         doubts.add(&request);
-        Self { write, request, guard, waits_for_rate: false, in_doubt, reply: None, failure: None }
+        Self { write, request, guard, in_doubt, reply: None, failure: None }
     }
 
     fn is_settled(&self) -> bool {
-        let is_rate =
-            |it: &ErrorBody| it.details.get("name").is_some_and(|it| it == "requests_per_s");
-        let is_final = |it: &ErrorBody| it.is_refusal() && !(self.waits_for_rate && is_rate(it));
-        self.reply.is_some() || self.failure.as_ref().is_some_and(is_final)
+        self.reply.is_some() || self.failure.as_ref().is_some_and(ErrorBody::is_refusal)
     }
 
     fn record(&mut self, told: Told) {
@@ -171,9 +164,7 @@ pub(super) async fn submit(
     let is_sound = |it: &Outgoing| it.guard.is_none() || matches!(it.write, Write::Vote(_));
     require!(writes.iter().all(is_sound), "only a vote has a guard");
     let mut all = Vec::from_iter(writes.into_iter().map(Sending::begin));
-    repeats::refuse(&reader.service, &mut all).await;
-    let mut waiting = Vec::from_iter(all.iter_mut().filter(|it| it.failure.is_none()));
-    let mut permits = Permits::default();
+    let (mut waiting, mut permits) = (Vec::from_iter(&mut all), Permits::default());
     let (mut elsewhere, mut has_posted) = (false, false);
     while !waiting.is_empty() {
         let guards = Vec::from_iter(waiting.iter().flat_map(|it| it.guard));

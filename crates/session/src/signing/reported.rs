@@ -7,8 +7,9 @@ use crate::error::usage;
 use crate::session::Session;
 use crate::verified::read_error;
 use anyhow::{Context, Result};
-use quorate_client::equals::{Equals, Question};
+use quorate_client::equals::{self, Question};
 use quorate_protocol::{Id, Millis};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 
@@ -40,14 +41,15 @@ impl Session {
         signing: Signing,
     ) -> Result<()> {
         let Act::Open { payload, rule, reference: None, .. } = &item.act else { return Ok(()) };
-        let (client, committee, equals) =
-            (self.client()?, item.epoch.committee(), Equals::default());
+        let (client, committee, mut reported) =
+            (self.client()?, item.epoch.committee(), BTreeSet::new());
         for file in fs::read_dir(self.home().join(FOLDER)).into_iter().flatten().flatten() {
             let ids = fs::read_to_string(file.path()).unwrap_or_default();
-            ids.lines().flat_map(str::parse).for_each(|id| equals.note_own(id));
+            reported.extend(ids.lines().flat_map(str::parse).map(|id: Id| id.hash()));
         }
         let openers = if signing == Signing::ByFile { Vec::new() } else { self.signing_keys()? };
-        let barred = Box::pin(equals.barred((client, client), committee, &openers)).await;
+        let barred =
+            Box::pin(equals::barred((client, client), committee, &openers, &reported)).await;
         let barred = barred.map_err(read_error).context(
             "nothing was sent, since an open with no --reference needs a look at the history",
         )?;
