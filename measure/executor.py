@@ -7,7 +7,6 @@ turn. `peak` runs an executor beside the bench, and then has a new one work off 
 import argparse
 import json
 import os
-import shutil
 import signal
 import statistics
 import subprocess
