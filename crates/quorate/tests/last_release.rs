@@ -92,6 +92,8 @@ fn nodes_that_the_last_release_has_refilled_need_a_word_if_all_are_upgraded_at_o
         network.cluster.stop(id).unwrap();
         sh(&format!(r#"rm -r nodes/{id}/data; "$old" cluster start --dir . {id}"#));
         network.quorate("fleet status --healthy --wait 5min");
+        // That release notes it only after it is ready.
+        until("the refill is noted", || !network.data_dir(id).join("blank").exists());
     }
     network.kill(0..3);
     network.cluster.start_all().unwrap();

@@ -204,6 +204,43 @@ fn founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_cal
 }
 
 #[test]
+fn founders_can_also_end_a_split_by_losing_all_they_knew() {
+    let (network, [committees, _]) = after_a_split();
+    network.make_blank(&[0, 1, 2]);
+    network.accept_when_advised(&[0, 1, 2]);
+    network.heal();
+    network.check_epochs(&committees);
+}
+
+#[test]
+#[should_panic(expected = "open bug M102: ")]
+fn a_node_that_gives_up_its_timeline_forgets_the_removals_in_it() {
+    let network = Network::up(4, 3);
+    let sh = |script| run("sh", &["-ec", script], network.dir.path());
+    network.kill(0..4);
+    sh("mkdir first; cp -a nodes cluster.toml first");
+    network.heal();
+    network.quorate("fleet remove 3 --key fleet/operator.key --yes");
+    until("it is shut out", || {
+        let list = fs::read(network.data_dir(0).with_file_name("node.peers.json")).unwrap();
+        let list: serde_json::Value = serde_json::from_slice(&list).unwrap();
+        list["admitted"]["peers"].as_array().unwrap().len() == 3
+    });
+    network.kill(0..4);
+    sh("mv nodes abandoned; rm -rf home; mv first/* .");
+    network.heal();
+    network.kill(0..4);
+    sh("rm -r nodes/0; mv abandoned/0 nodes");
+    network.quorate("node --config nodes/0/node.toml --give-up-timeline");
+    network.cluster.start_all().unwrap();
+    until("all are ready", || {
+        let refusals = network.metric(0, "quorate_peer_refusals_total");
+        assert!(refusals < Some(5.0), "open bug M102: it still refuses node 3");
+        network.quorate("fleet status").starts_with("healthy")
+    });
+}
+
+#[test]
 fn the_side_that_went_back_can_be_kept_after_a_split_and_loses_nothing() {
     let (network, [_, mut committees]) = after_a_split();
     network.kill(3..7);

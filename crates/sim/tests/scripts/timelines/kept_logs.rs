@@ -135,9 +135,6 @@ impl Fork {
                 abandoned = script.live_the_abandoned_time(self.abandoned_rotations, &undecided);
                 abandoned.extend(script.go_on(self.more[2]));
             }
-            if self.resumes && side == Side::Kept && self.original == Some(Side::Abandoned) {
-                script.go_on((0, 1));
-            }
             if self.moved == Some(side) {
                 script.cut_power(&[kept, shard[2]]);
                 script.world.sleep(20_000);
@@ -285,7 +282,13 @@ fn so_it_does_if_either_timeline_has_replaced_a_replica() {
 /// The kept timeline has restarted since, so its ledger has the hashes.
 #[test]
 fn so_it_does_if_the_machines_resumed_with_their_memory() {
-    Fork { original: Some(Side::Abandoned), resumes: true, ..PLAIN }.assert_keeps_the_past();
+    Fork {
+        original: Some(Side::Abandoned),
+        resumes: true,
+        more: [(0, 0), (0, 1), (0, 0)],
+        ..PLAIN
+    }
+    .assert_keeps_the_past();
 }
 
 /// Nothing of the abandoned time stands, but no record says where that began.
@@ -330,4 +333,77 @@ fn an_abandoned_log_never_passes_for_a_live_one_of_the_same_term() {
             script.start(&[away]);
         }
     }
+}
+
+/// The abandoned time only approves, so it leaves no record before any restart.
+fn outcome_of_a_quiet_abandoned_time(resumes: bool) -> Result<Outcome, Refusal> {
+    let mut scenario = Scenario::calm(5, 3, 1);
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut script = Script::new(scenario);
+    let (all, shard) = (script.others(&[]), script.replicas(0));
+    script.approved(0);
+    script.world.sleep(5000);
+    let (memories, first) = (script.snapshots(), script.back_up(&all));
+    let items = script.go_on((3, resumes.into()));
+    script.world.sleep(5000);
+    let disks = script.back_up(&shard);
+    script.world.drop_frames();
+    if resumes {
+        script.resume_all(&memories)
+    } else {
+        script.restore(&first)
+    }
+    script.rotate_apart(0, 1);
+    script.world.sleep(5000);
+    script.cut_power(&all);
+    script.world.drop_frames();
+    for (id, image) in &disks {
+        let disk = script.world.machine(*id).disk.clone();
+        disk.restore(image);
+        timeline::give_up(Arc::new(disk), &[0], 1).unwrap();
+    }
+    script.start(&all);
+    script.outcome(0, &items[0])
+}
+
+#[test]
+#[should_panic(expected = "open bug M101")]
+fn no_approval_stands_of_an_abandoned_time_that_had_nothing_witnessed() {
+    assert_ne!(outcome_of_a_quiet_abandoned_time(false), Ok(Outcome::Approved), "open bug M101");
+}
+
+#[test]
+#[should_panic(expected = "open bug M13")]
+fn nor_does_one_if_that_time_then_restarted_and_the_kept_one_resumed() {
+    assert_ne!(outcome_of_a_quiet_abandoned_time(true), Ok(Outcome::Approved), "open bug M13");
+}
+
+#[test]
+#[should_panic(expected = "open bug M104")]
+fn a_kept_replica_that_has_missed_a_rotation_costs_nothing_from_before_the_fork() {
+    let mut scenario = Scenario::calm(5, 3, 1);
+    scenario.tuning.checkpoint_ms = 3_600_000;
+    let mut script = Script::new(scenario);
+    let (all, shard) = (script.others(&[]), script.replicas(0));
+    let asked = script.others(&shard)[0];
+    let common = script.approved(asked);
+    script.world.sleep(5000);
+    let (first, first_epoch) = (script.back_up(&all), script.epoch.clone());
+    script.rotate_apart(asked, 2);
+    let disks = script.back_up(&shard[1..]);
+    script.world.drop_frames();
+    script.restore(&first);
+    script.epoch = first_epoch;
+    script.world.sleep(10_000);
+    script.cut_power(&shard[..1]);
+    script.rotate_apart(asked, 1);
+    script.cut_power(&all);
+    script.world.drop_frames();
+    for (id, image) in &disks {
+        let disk = script.world.machine(*id).disk.clone();
+        disk.restore(image);
+        timeline::give_up(Arc::new(disk), &[0], 1).unwrap();
+    }
+    script.start(&all);
+    assert_eq!(script.outcome(asked, &common), Ok(Outcome::Approved), "open bug M104");
 }
