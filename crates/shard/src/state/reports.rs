@@ -154,15 +154,13 @@ impl ShardState {
     ) -> Result<(), Refusal> {
         let live = self.live_in(slot);
         let docket = self.docket(live.committee());
-        let new = Vec::from_iter(suspects.iter().filter(|it| !docket.names(it)));
-        let earlier = docket.counted(*by, false).filter(|_| !new.is_empty());
-        let is_seated = |it: &&Suspect| it.key().is_some_and(|key| live.holds(key));
-        match earlier
-            .chain(new.iter().copied())
-            .filter(|it| !is_seated(it))
-            .take(MAX_REPORTS)
-            .count()
-        {
+        let is_stranger = |it: &&Suspect| !it.key().is_some_and(|key| live.holds(key));
+        let new = suspects.iter().filter(is_stranger).filter(|it| !docket.names(it)).count();
+        if new == 0 {
+            return Ok(());
+        }
+        let earlier = docket.counted(*by, false).filter(is_stranger).count();
+        match (earlier + new).min(MAX_REPORTS) {
             0 | 1 => Ok(()),
             strangers => self.check_share_of_reports(slot, by, strangers - 1),
         }

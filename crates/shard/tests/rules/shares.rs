@@ -3,7 +3,7 @@
 mod places;
 
 use crate::enactments::{approved, enact};
-use crate::reports::{locked, revoking};
+use crate::reports::{DELAY_MS, locked, revoking};
 use crate::shard::*;
 use quorate_crypto::{BulkVerifier, Hash, SecretKey};
 use quorate_protocol::reply::Items;
@@ -318,6 +318,34 @@ fn reports_freeze_a_committee_whose_minority_has_overdrawn_the_pool() {
         it.shard.run(Request::Report(report.into())).unwrap();
     }
     assert!(it.shard.live().config().frozen);
+}
+
+#[test]
+fn members_who_once_backed_the_revocation_of_strangers_need_no_room_to_revoke_a_seated_key() {
+    for is_enacted in [true, false] {
+        let first = locked(config("abcdm", 3));
+        let mut shard = Shard::with(Limits::default(), first.clone());
+        let (earlier, item) = approved(&mut shard, "abcd", revoking("xy", first.clone()));
+        enact(&mut shard, &earlier).unwrap();
+        let ends = |by| shard.vote(&item, by, Choice::Veto) == Ok(reply::Outcome::Vetoed);
+        assert!("abcd".chars().any(ends));
+        found(&mut shard, "hog", "nopqrstu");
+        shard.propose('n', revoking("ABCDEFGHIJKLMNOP", config("nopqrstu", 2))).unwrap();
+        shard.name = "treasury".parse().unwrap();
+        shard.state.set_room(Room { share_bytes: 16 << 10, ..Room::default() });
+
+        let (stranger, _) = approved(&mut shard, "abcd", revoking("z", first));
+        assert!(who(enact(&mut shard, &stranger).unwrap_err()).starts_with("report_bytes"));
+        let (whole, item) = approved(&mut shard, "abcd", revoking("m", locked(config("abcd", 3))));
+        if is_enacted {
+            enact(&mut shard, &whole).unwrap();
+        } else {
+            shard.run(Request::Propose(whole.proposal.into())).unwrap();
+            shard.approve(&item, "abc");
+        }
+        shard.serve(2 * DELAY_MS);
+        assert_eq!(shard.outcome(&item), reply::Outcome::Executed);
+    }
 }
 
 #[test]
