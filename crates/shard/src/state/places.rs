@@ -10,7 +10,7 @@ use super::share::{Holder, assertion_bytes};
 use super::usage::VOTE_BYTES;
 use super::{ProposalState, Serial, ShardState, Slot};
 use quorate_crypto::{PublicKey, Signature};
-use quorate_protocol::{Choice, Proposal, Refusal, Signed, Vote};
+use quorate_protocol::{Choice, Proposal, Refusal, Signed, Succession, Vote};
 
 /// It holds a removal and a few votes, or a dozen votes.
 const PLACE_BYTES: u64 = 1700;
@@ -19,7 +19,7 @@ const MOST_OBJECTIONS: u64 = 2;
 /// The archive has each whole. So a checkpoint takes only so many with one parent, and the rest wait.
 pub(super) const ARCHIVED_AT_ONCE: usize = 8;
 
-const WAY_OUT: &str = "sign it alone and not in a batch, wait for that key's other proposals to end, or send the proposal with all its approvals";
+const WAY_OUT: &str = "sign it alone and not in a batch, wait for that key's other proposals to end, send this as the last approval that the proposal needs, or send the proposal with all its approvals";
 
 pub(super) fn place_bytes(key: &PublicKey) -> u64 {
     PLACE_BYTES + 2 * assertion_bytes(key)
@@ -38,6 +38,13 @@ impl ProposalState {
     /// Whose place a vote by `key` takes.
     fn payer_for<'a>(&'a self, key: &'a PublicKey) -> &'a PublicKey {
         if self.next.newer_keys().any(|it| it == key) { &self.proposer } else { key }
+    }
+
+    /// Whether `vote` makes it execute or wait. It then leaves every place, and holds what an enactment would.
+    fn is_passed_by(&self, vote: &Vote) -> bool {
+        let mut tally = self.votes.tally;
+        tally.add(Succession::of(&self.parent, &self.body()).say(&vote.voter));
+        vote.choice == Choice::Approve && tally.passes()
     }
 }
 
@@ -106,6 +113,9 @@ impl ShardState {
             let way_out = "two like it wait already, so let one execute, or veto it";
             return Err(self.no_place(slot, key, way_out));
         }
-        self.check_place(slot, key, bytes)
+        match self.check_place(slot, key, bytes) {
+            Err(_) if state.is_passed_by(vote) => Ok(()),
+            verdict => verdict,
+        }
     }
 }

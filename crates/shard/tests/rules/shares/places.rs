@@ -4,6 +4,7 @@ use super::{found_large, until_refused};
 use crate::enactments::{approved, enact};
 use crate::reports::{DELAY_MS, locked, public, report, revoking};
 use crate::shard::*;
+use quorate_crypto::{Algorithm, SecretKey};
 use quorate_protocol::reply::Outcome::{Barred, Executed, Open, Stale, Vetoed};
 use quorate_protocol::*;
 use quorate_shard::state::Room;
@@ -168,4 +169,46 @@ fn a_report_bars_such_a_thaw_unless_that_revokes_its_key() {
     assert_eq!(shard.outcome(&thaw), Open);
     report(&mut shard, "c", 'c');
     assert_eq!(shard.outcome(&thaw), Barred);
+}
+
+/// `a` proposes a passkey in place of `t`, and rejects two hostile proposals. Returns hers, and the passkey's consent.
+fn replace_by_passkey(shard: &mut Shard) -> (Item, Request) {
+    let passkey = SecretKey::from_bytes(Algorithm::Passkey, &[7; 32]).unwrap();
+    let mut next = revoking("t", config("abcdefghijklmnopqrs", 11));
+    next.members.push(Member::voter("z".parse().unwrap(), passkey.public_key()));
+    let item = shard.propose('a', next).unwrap();
+    shard.approve(&item, "a");
+    for by in ['s', 't'] {
+        let hostile = shard.propose(by, config("bcdefghijklmnopqrst", 11)).unwrap();
+        shard.vote(&hostile, 'a', Choice::Reject).unwrap();
+    }
+    let consent = Vote::sign(Subject::Proposal, &item.epoch, item.id, Choice::Approve, &passkey);
+    (item, Request::Vote(consent))
+}
+
+#[test]
+fn a_consent_that_is_too_large_for_its_place_is_taken_as_the_last_approval() {
+    let plain = config("abcdefghijklmnopqrst", 11);
+    for first in [plain.clone(), locked(plain)] {
+        let mut shard = full(first);
+        let (item, consent) = replace_by_passkey(&mut shard);
+        let early = shard.run(consent.clone()).unwrap_err().to_string();
+        assert_eq!(shard.approve(&item, "bcdefghijk"), Open);
+        fill(&mut shard);
+        shard.run(consent).unwrap();
+        shard.serve(2 * DELAY_MS);
+        assert_eq!(shard.outcome(&item), Executed);
+        assert!(early.contains("the last approval"), "{early}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug M107: ")]
+fn so_is_one_that_comes_before_the_approvals() {
+    let mut shard = full(config("abcdefghijklmnopqrst", 11));
+    let (_, consent) = replace_by_passkey(&mut shard);
+    if let Err(refusal) = shard.run(consent) {
+        assert!(refusal.to_string().contains("proposal_bytes"), "{refusal}");
+        panic!("open bug M107: {refusal}");
+    }
 }
