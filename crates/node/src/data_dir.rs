@@ -28,6 +28,8 @@ const BLANK: &str = "blank";
 const NEW: &str = "new";
 /// Begins the name of an empty file, whose name tells this directory from any other that its node has had.
 const ID: &str = "id-";
+/// Begins the name of an empty file that a node leaves in a directory to which it has been moved.
+const MOVED: &str = "moved-";
 /// Holds an operator's word that this is the node's own directory, as the number of the node's last start.
 const TRUSTED: &str = "trusted";
 const FIRST_FORMAT_WITH_TWINS: Level = 4;
@@ -136,6 +138,23 @@ pub fn birth(dir: &Path, id: Option<&str>) -> Result<Option<String>> {
 pub fn draw_id(dir: &Path) -> Option<String> {
     let id = format!("{:016x}", rand::random::<u64>());
     private::write(&dir.join(format!("{ID}{id}")), "").is_ok().then_some(id)
+}
+
+/// Says that the node's move of this number led to the directory of this birth. On a full disk, a later start does.
+pub fn mark_move(dir: &Path, number: u64, birth: &str) -> Result<()> {
+    if !has_seen_move(dir, number, birth)? {
+        _ = private::write(&dir.join(name_of_move(number, birth)), "");
+    }
+    Ok(())
+}
+
+/// Whether it is the directory to which that move led, or has been copied from that one since.
+pub fn has_seen_move(dir: &Path, number: u64, birth: &str) -> Result<bool> {
+    exists(&dir.join(name_of_move(number, birth)))
+}
+
+fn name_of_move(number: u64, birth: &str) -> String {
+    format!("{MOVED}{number}-{birth}")
 }
 
 /// When a file of its stores was last written.

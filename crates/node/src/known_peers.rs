@@ -122,6 +122,12 @@ pub struct KnownPeers {
     births: Vec<String>,
     #[serde(skip)]
     birth: Option<String>,
+    /// How often the last of those has changed.
+    #[serde(default)]
+    moves: u64,
+    /// Its directory holds the mark of the last move. An original has that only if its copy was synced back onto it.
+    #[serde(skip)]
+    has_seen_last_move: bool,
     /// An operator has said that this directory is its own.
     #[serde(skip)]
     is_trusted: bool,
@@ -171,6 +177,8 @@ impl KnownPeers {
             directory: None,
             births: Vec::new(),
             birth: None,
+            moves: 0,
+            has_seen_last_move: false,
             is_trusted: false,
             unnamed_start: None,
             is_accepted: false,
@@ -227,9 +235,28 @@ impl KnownPeers {
             self.own_directory = Some(FORGOTTEN.into());
         }
         self.is_trusted = data_dir::is_trusted(dir, self.last_start)?;
-        self.directory = id.or_else(|| data_dir::draw_id(dir));
-        self.birth = data_dir::birth(dir, self.directory.as_deref())?;
+        self.identify(dir, id.or_else(|| data_dir::draw_id(dir)))?;
+        if let Some(birth) = &self.birth
+            && self.moves_to_here() > 0
+        {
+            data_dir::mark_move(dir, self.moves_to_here(), birth)?;
+        }
         Ok(self)
+    }
+
+    fn identify(&mut self, dir: &Path, id: Option<String>) -> Result<()> {
+        self.birth = data_dir::birth(dir, id.as_deref())?;
+        self.directory = id;
+        if let Some(last) = self.births.last() {
+            self.has_seen_last_move = data_dir::has_seen_move(dir, self.moves, last)?;
+        }
+        Ok(())
+    }
+
+    /// How often it will have moved once it has adopted its present directory.
+    fn moves_to_here(&self) -> u64 {
+        let births = self.births.last().zip(self.birth.as_ref());
+        self.moves + u64::from(births.is_some_and(|(last, present)| last != present))
     }
 
     /// Besides one that is missing or damaged, a list of 0.8.0 names no directory. But it tells of any start on
@@ -240,9 +267,8 @@ impl KnownPeers {
 
     /// Refuses an operator's word for a directory that this list knows to be wrong.
     pub fn check_may_be_own(&self, dir: &Path) -> Result<()> {
-        let directory = data_dir::id(dir)?;
-        let found =
-            Self { birth: data_dir::birth(dir, directory.as_deref())?, directory, ..self.clone() };
+        let mut found = self.clone();
+        found.identify(dir, data_dir::id(dir)?)?;
         ensure!(
             data_dir::is_filled(dir)?
                 && !found.has_another_directory()
@@ -275,7 +301,8 @@ impl KnownPeers {
 
     /// Whether the node has gone on from a copy of this directory, as when it was given a new disk.
     fn was_left_behind(&self) -> bool {
-        self.births.iter().rev().skip(1).any(|it| Some(it) == self.birth.as_ref())
+        !self.has_seen_last_move
+            && self.births.iter().rev().skip(1).any(|it| Some(it) == self.birth.as_ref())
     }
 
     /// For a directory that an operator has put back on purpose.
@@ -301,6 +328,7 @@ impl KnownPeers {
     fn adopt_directory(&mut self) {
         (self.own_directory, self.is_blank) = (self.directory.clone(), false);
         self.unnamed_start = None;
+        self.moves = self.moves_to_here();
         if let Some(birth) = &self.birth {
             self.births.retain(|it| it != birth);
             self.births.push(birth.clone());

@@ -309,6 +309,41 @@ fn the_originals_that_a_move_to_new_disks_left_under_mount_points_do_not_count()
     network.heal();
 }
 
+/// Like `rsync`, this keeps the file of the id. The disks that are left at last hold the marks of earlier moves.
+#[test]
+fn data_that_is_synced_back_onto_its_first_disk_counts_and_what_it_leaves_does_not() {
+    let network = Network::up(3, 3);
+    let mut committees = network.found_committees();
+    committees.iter_mut().for_each(|it| it.may_sign_anew = true);
+    let sync = "mkdir -p $0 && find $0 -mindepth 1 ! -name 'id-*' -delete && cp -a data/. $0";
+    for (to, from) in [("spare", "first"), ("first", "spare"), ("spare", "first")] {
+        network.kill(0..3);
+        for id in 0..3 {
+            run("sh", &["-c", sync, to], &network.beside_data(id, ""));
+            network.swap_data(id, to, from);
+        }
+        network.cluster.start_all().unwrap();
+        until("it serves", || {
+            assert!(!network.log(0).contains("other data than it last ran on"), "on the {to} disk");
+            network.cluster.wait_until_serving(Duration::from_secs(1)).is_ok()
+        });
+        network.heal();
+        network.work(&mut committees);
+    }
+    network.check(&committees);
+    // It would fail if a shard had recorded a loss.
+    network.quorate("audit export c0 --out c0.jsonl");
+
+    network.kill(0..3);
+    (0..3).for_each(|id| network.swap_data(id, "first", "spare"));
+    // The second start finds the marks that the first has written.
+    for _ in 0..2 {
+        network.start_and_wait_for_an_operator(&committees);
+        network.kill(0..3);
+    }
+    assert!(network.refusal(0, "--trust-disk").contains("did not last catch up on"));
+}
+
 /// Here the older directories stand for the disks, without which the nodes have run.
 #[test]
 fn no_word_makes_a_directory_count_that_missed_the_last_start_of_the_last_release() {
