@@ -8,6 +8,6 @@
 
 **Fix.** The approval that completes the old quorum bars each open pardon of its keys.
 
-**Cost.** Hostile guardians can bar each such pardon, so the members must replace them first.
+**Cost.** Hostile guardians can bar each such pardon, so the members must replace them first, or [revoke them in that rotation](m109-a-stolen-guardian-barred-his-own-revocation.md).
 
 **Test.** `unfinished::a_quorum_for_a_revocation_bars_a_waiting_pardon_though_its_reports_had_stood`.

@@ -82,6 +82,25 @@ fn a_quorum_for_a_revocation_bars_a_waiting_pardon_though_its_reports_had_stood(
 }
 
 #[test]
+fn but_not_a_pardon_that_revokes_its_accuser() {
+    let mut first = guarded(config("abc", 2));
+    first.safeguards.as_mut().unwrap().rotation_delay_ms = DELAY_MS;
+    let mut shard = Shard::with(Limits::default(), first);
+    let accuse = |shard: &mut Shard| {
+        let recovery = shard.propose('g', guarded(revoking("c", config("ab", 2)))).unwrap();
+        shard.approve(&recovery, "g");
+        "ab".chars().for_each(|by| _ = shard.vote(&recovery, by, Choice::Veto).unwrap());
+        assert_eq!(revocation(shard), Some(Unfinished));
+    };
+    accuse(&mut shard);
+    let answer = pardon(&mut shard, suspects("c"), revoking("g", config("abc", 2))).unwrap();
+    assert_eq!(shard.approve(&answer, "ab"), Outcome::Open);
+    accuse(&mut shard);
+    shard.serve(2 * DELAY_MS);
+    assert_eq!((shard.outcome(&answer), revocation(&mut shard)), (Outcome::Executed, None));
+}
+
+#[test]
 #[should_panic(expected = "open bug M32: ")]
 fn a_thief_who_has_the_rotation_quorum_cannot_pardon_himself() {
     let mut shard = with_a_recovery_to(revoking("ab", config("cde", 2)));

@@ -98,13 +98,18 @@ impl ShardState {
                 (proposal.slot, self.docket(proposal.parent.committee()).all().next());
             any.into_iter().for_each(|(by, key)| self.record_report(slot, by, key, None));
             // A pardon that is under way was signed without this quorum in sight.
-            let accused = self.saved.proposals[&serial].suspects();
+            let proposal = &self.saved.proposals[&serial];
+            let accused = proposal.suspects();
+            let accusers = proposal.votes.approvers().filter(|it| proposal.parent.holds(it));
+            let accusers = Vec::from_iter(accusers.copied());
             self.bar(slot, |next| {
                 let spares = |it| {
                     next.pardoned().is_some_and(|keys| keys.contains(it))
                         && !next.revocations().covers(it)
                 };
                 accused.iter().filter(|it| it.key().is_some()).any(spares) && next.hash() != own
+                    // Or a thief could bar each rotation that revokes him.
+                    && !accusers.iter().any(|it| next.has_revoked(it))
             });
         }
     }
