@@ -46,7 +46,9 @@ async def _live(stage: Stage, state: str, kill_after_s: float | None) -> int | N
     if not cluster.beside(state).exists():
         # A new state pays what is older only if it is asked to. This program pays nothing.
         with suppress(CommandFailed):
-            await cluster.quorate("executor", *options, "--once", "--from-start", "--", "/bin/false")
+            await cluster.quorate(
+                "executor", *options, "--once", "--from-start", "--", "/bin/false"
+            )
     options += ["--long-lived", "--batches"][: stage.rng.randint(1, 2)] if long_lived else []
     options += [] if kill_after_s else ["--once"]
     program = ("/bin/sh", "-c", _LONG_LIVED if long_lived else _ONE_SHOT, given)

@@ -604,7 +604,7 @@ fn a_node_waits_for_later_ones_only_until_it_knows_their_roster() {
 fn no_node_starts_on_data_from_before_a_later_release_ran_it() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("node.peers.json");
-    KnownPeers::none(Hash::ZERO, 0).note_start(&path, Contents::Ledgers, LEVEL).unwrap();
+    KnownPeers::none(Hash::ZERO, 0).note_start(&path, Contents::New, LEVEL).unwrap();
     let mut known = KnownPeers::load(&path, Hash::ZERO, 0).unwrap();
     assert_eq!(known.data_format, OLDEST_LEVEL);
     known.data_format = LEVEL + 1;
