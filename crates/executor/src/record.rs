@@ -3,7 +3,7 @@
 use quorate_client_core::words;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::stream::{Bookmark, Outcomes, Selection};
-use quorate_protocol::{EpochNumber, Id, Millis, Name, Reference, ShardId};
+use quorate_protocol::{EpochNumber, Generation, Id, Millis, Name, Reference, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fmt;
@@ -70,7 +70,9 @@ pub struct Origin {
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Horizon {
-    newest: u64,
+    /// The newest outcome then, until the state has read that far. A restore gives its number out again.
+    newest: Option<u64>,
+    generation: Generation,
     /// Nothing that had ended by then has a later date of opening.
     pub opened_ms: Millis,
 }
@@ -78,10 +80,19 @@ pub struct Horizon {
 impl Horizon {
     /// Fast clocks may have dated a decision after what is now the shard's time, so later pages can raise it.
     pub fn after(known: Option<Self>, page: &Outcomes) -> Self {
-        let first = Self { newest: page.newest, opened_ms: page.bookmark.time_ms };
-        let Self { newest, opened_ms } = known.unwrap_or(first);
-        let older = page.endings.iter().filter(|it| it.number <= newest);
-        Self { newest, opened_ms: older.map(|it| it.opened_ms).fold(opened_ms, Millis::max) }
+        let Bookmark { generation: present, time_ms, .. } = page.bookmark;
+        let first = Self { newest: Some(page.newest), generation: present, opened_ms: time_ms };
+        let known = known.unwrap_or(first);
+        let Some(newest) = known.newest else { return known };
+        let has_restarted = present != known.generation;
+        let last = if has_restarted { newest.min(page.newest) } else { newest };
+        let is_later = |id: Id| has_restarted && id.generation() == present;
+        let older = page.endings.iter().filter(|it| it.number <= newest && !is_later(it.id));
+        Self {
+            newest: (!page.bookmark.has_passed(last)).then_some(newest),
+            opened_ms: older.map(|it| it.opened_ms).fold(known.opened_ms, Millis::max),
+            ..known
+        }
     }
 }
 
@@ -380,5 +391,44 @@ impl fmt::Display for Obstacle {
             Self::Failing(why) => f.write_str(why),
             Self::Slow => f.write_str("the program has taken over a second"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_protocol::reply::{Outcome, Tally};
+    use quorate_protocol::stream::Ending;
+
+    /// Each ending is its number, the generation in which it opened, and its date.
+    fn page(generation: Generation, newest: u64, endings: &[(u64, u64, Millis)]) -> Outcomes {
+        let ending = |&(number, stamp, opened_ms)| Ending {
+            number,
+            committee: "treasury".parse().unwrap(),
+            id: Id::from_parts(Hash::ZERO, stamp),
+            tally: Tally {
+                epoch: 1,
+                outcome: Outcome::Approved,
+                approvals: 1,
+                rejections: 0,
+                threshold: 1,
+                clearance: None,
+            },
+            opened_ms,
+            proof: None,
+        };
+        let number = endings.last().unwrap().0;
+        let bookmark = Bookmark { number, generation, time_ms: 100, ..Bookmark::default() };
+        let endings = endings.iter().map(ending).collect();
+        Outcomes { endings, bookmark, newest, ..Outcomes::default() }
+    }
+
+    #[test]
+    fn after_a_restore_amid_the_first_read_only_older_outcomes_raise_the_horizon() {
+        let begun = Horizon::after(None, &page(7, 9, &[(1, 7, 50)]));
+        let restored = Horizon::after(Some(begun), &page(3, 3, &[(2, 7, 200), (3, 3, 300)]));
+        assert_eq!(restored.opened_ms, 200);
+        let restarted = Horizon::after(Some(restored), &page(5, 4, &[(4, 3, 400)]));
+        assert_eq!(restarted.opened_ms, 200);
     }
 }

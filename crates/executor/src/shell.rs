@@ -365,10 +365,8 @@ impl<'a, H: Host> Shell<'a, H> {
                         if goal.is_some_and(|it| page.bookmark.has_passed(it)) {
                             goals.remove(&page.shard);
                         }
+                        self.save_horizon(&page).await?;
                         self.tell_time();
-                        if let Some(horizon) = self.prover.see(&page) {
-                            self.machine.handle_horizon(page.shard, horizon);
-                        }
                         self.machine.handle_page(page, |it| self.prover.is_chosen(it));
                     }
                     Err(why) => {
@@ -384,6 +382,17 @@ impl<'a, H: Host> Shell<'a, H> {
             }
         }
         if is_stopped { Ok(None) } else { self.conclude(read).map(Some) }
+    }
+
+    /// It does not wait for the next save. An executor that was killed just after it had said "caught up"
+    /// would take a new horizon, and refuse what has opened since.
+    async fn save_horizon(&mut self, page: &Outcomes) -> Result<()> {
+        let Some(horizon) = self.prover.see(page) else { return Ok(()) };
+        let record = Record::Horizon(page.shard, horizon);
+        let orders = save(&self.store, vec![(record.key(), Some(record))]).await?;
+        self.tell_time();
+        self.machine.handle_orders(orders);
+        Ok(())
     }
 
     fn conclude(&mut self, read: Result<()>) -> Result<Census> {

@@ -67,4 +67,4 @@ A snapshot with memory puts a machine back exactly as it was before its first ru
 
 **Left.** A state that goes back to a later copy of itself repeats what it has paid since, as after a crash. So does a command that gives `--from-start` each time. The service records no payments, so only the program's own record can refuse those.
 
-**Tests.** The last two of [`lost_states.rs`](../../../crates/quorate/tests/users/executor/lost_states.rs). The case was expected to fail. Other tests now ask for their first states.
+**Tests.** `a_running_machine_that_has_gone_back_to_before_its_first_run_repeats_no_payment` and the next one in [`lost_states.rs`](../../../crates/quorate/tests/users/executor/lost_states.rs). The case was expected to fail. Other tests now ask for their first states.

@@ -22,7 +22,7 @@ mod lane;
 mod ledger;
 mod places;
 
-use crate::record::{Changes, Floor, Hold, Horizon, Key, Obstacle, Order, Record, ReferenceHash};
+use crate::record::{Changes, Floor, Hold, Key, Obstacle, Order, Record, ReferenceHash};
 use context::{Context, Intake};
 use lane::Lane;
 use quorate_client::Bookmarks;
@@ -244,11 +244,6 @@ impl Machine {
         if self.full_since.is_some_and(|since| now >= since + PATIENCE) {
             self.each_lane(Lane::shed);
         }
-    }
-
-    /// It is saved no later than the bookmark of the next page.
-    pub fn handle_horizon(&mut self, shard: ShardId, horizon: Horizon) {
-        self.cx.ledger.put(Record::Horizon(shard, horizon));
     }
 
     /// Whether to read another page of the feed.

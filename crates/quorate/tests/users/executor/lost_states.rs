@@ -1,7 +1,9 @@
 //! A skip outlasts the ways in which a state, or a part of it, goes missing.
 
 use super::{EXECUTOR, NOTHING, until};
+use crate::backup::{RESTORED, close_proving, pardon_the_loss};
 use crate::desk::{ONE_NODE, Running, treasury};
+use crate::restores::lose_and_restore;
 
 #[test]
 fn a_missing_state_is_made_anew_only_when_asked() {
@@ -108,4 +110,39 @@ fn nor_if_its_clock_has_gone_back_with_it() {
     let slow = format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=-1h");
     desk.exits(2, &format!("{slow} {EXECUTOR} --once -- sh pay"), "--from-start");
     assert_eq!(desk.paid(), ["rent"]);
+}
+
+#[test]
+fn a_state_that_began_after_the_backup_pays_what_the_restored_fleet_approves() {
+    let desk = treasury("--nodes 1 --shards 1");
+    desk.json("quorate committee found other dana.pub --threshold 1 -k dana.key");
+    desk.json("quorate fleet backup --out backup");
+    // The restored fleet gives out their numbers again.
+    (0..5).for_each(|_| _ = desk.json("quorate decision open other lost --approve -k dana.key"));
+    assert_eq!(desk.execute_unasked(0, "--committee treasury", ""), NOTHING);
+    desk.approve("treasury", "rent", "alice bob");
+    assert_eq!(desk.execute_unasked(0, "--committee treasury", ""), ["rent"]);
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
+    let approve = format!("--approve -k alice.key -k bob.key {RESTORED}");
+    let options = format!("--committee treasury {RESTORED}");
+
+    // Its generation ends before it is read.
+    desk.json(&format!("quorate decision open treasury wages {approve}"));
+    desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
+    assert_eq!(desk.execute_unasked(0, &format!("{options} --allow-gaps"), "GAP"), ["wages"]);
+    desk.json(&format!("quorate decision open treasury tax {approve}"));
+    assert_eq!(desk.execute_unasked(0, &options, ""), ["tax"]);
+}
+
+#[test]
+fn a_first_run_that_is_killed_as_it_catches_up_still_counts_as_the_first() {
+    let desk = treasury(ONE_NODE);
+    desk.ok(&format!(
+        "mkfifo notes; {EXECUTOR} -- true 2> notes & grep -q 'caught up' notes && kill -9 $!"
+    ));
+    desk.ok("flock state.json.lock true");
+    desk.approve("treasury", "rent", "alice bob");
+    assert_eq!(desk.execute_unasked(0, "", ""), ["rent"]);
 }
