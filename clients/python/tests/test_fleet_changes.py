@@ -4,7 +4,7 @@ import time
 from datetime import timedelta
 
 from test_restarts import approve, told
-from test_restores import fleet, restore  # noqa: F401
+from test_restores import fleet, pardon_the_loss, restore  # noqa: F401
 
 from quorate import Client
 
@@ -55,6 +55,7 @@ def test_a_stand_ins_receipt_is_looked_for_in_the_roster_only_briefly_and_once(
 
         monkeypatch.setattr(client.transport, "get", counted)
         vault = client.found("vault", config, [alice, bob, carol])
+        pardon_the_loss(client, alice, bob)
         for payload in (b"first", b"second"):
             assert approve(vault.open(payload, alice), alice, bob).wait(30).outcome == "approved"
         assert paths.count("/roster") <= 5
