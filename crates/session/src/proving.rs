@@ -33,6 +33,19 @@ impl Session {
         let first = shown.links[0].epoch().number();
         let falls_short = is_read && before.as_ref().map_or(0, |it| it.number()) + 1 < first;
         let mut answer = self.client()?.prove(shown.clone()).await;
+        // Each link takes a commit, so a long chain can outlast one timeout.
+        let mut reached = before.as_ref().map_or(0, |it| it.number());
+        while let Err(Failure::Unknown(_)) = answer
+            && let Ok(Some(live)) = self.unverified_live(last.committee()).await
+            && live.number() > reached
+        {
+            reached = live.number();
+            match self.client()?.prove(shown.clone()).await {
+                // The first copy may still be going on.
+                Err(Failure::Refused(_)) => break,
+                again => answer = again,
+            }
+        }
         if let Err(Failure::Refused(Refusal::Interrupted)) = answer {
             // Only a second try says why the rest is refused.
             answer = self.client()?.prove(shown).await;

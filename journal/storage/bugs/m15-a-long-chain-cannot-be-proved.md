@@ -14,3 +14,9 @@ The tester had five finds, M12 to M16. Only M13 was named in the code, so the ot
 **Cost.** None.
 
 **Test.** `backup::long_chains::a_long_chain_proves_the_epochs_that_a_backup_lacks`.
+
+## A chain that outlasts one timeout
+
+That test failed once with "no answer in time", on a machine with four times more work than cores. We first blamed M60's checks in pieces, but its links have one signature each. By reading, one request makes a commit for each of 70 links, all within one timeout.
+
+**Fix.** The command sends the chain again for as long as the live epoch rises between its timeouts. No test forces that timeout yet.
