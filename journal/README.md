@@ -50,7 +50,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [E23: a thief kept out his own removal](rules/bugs/e23-a-thief-keeps-out-his-removal.md)
 - [E25: under a full list, a revoked key got a seat again as a passkey](rules/bugs/e25-a-revoked-key-returns-as-a-passkey.md)
 - [E35: a longest life of 1 ms, set through a library, ended all rotation](rules/bugs/e35-a-tiny-life-ends-all-rotation.md)
-- [E41: one tenant took a shard's memory, or its loop (partly open)](rules/bugs/e41-one-tenant-takes-the-memory-or-the-loop.md)
+- [E41: one tenant took a shard's memory, or its loop](rules/bugs/e41-one-tenant-takes-the-memory-or-the-loop.md)
 - [H9: Guardians were not counted, so parked proposals passed the memory budget](rules/bugs/h9-uncounted-guardians.md)
 - [H11: A member could keep out its own removal, by waits or by old proposals](rules/bugs/h11-removal-kept-out.md)
 - [H14: reserved proposals passed the memory budget (partly open)](rules/bugs/h14-reserved-proposals-pass-the-budget.md)
@@ -64,6 +64,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M44: followers took their leader's word for a rotation's signatures](rules/bugs/m44-followers-took-their-leaders-word.md)
 - [M45: an outage hides part of a fall, and `--until` omits an approval](rules/bugs/m45-an-outage-hides-part-of-a-fall.md)
 - [M64: one fast clock let in a deadline past the longest life](rules/bugs/m64-a-deadline-past-the-longest-life.md)
+- [M91: a full table of dates forgot a spell of fast clocks](rules/bugs/m91-a-full-table-of-dates-forgot-a-spell.md)
+- [M97: A respelt reference was paid twice before `finish-upgrade`](rules/bugs/m97-a-respelt-reference-before-the-order.md)
+- [M103: A thief filled the ceiling on revoked keys](rules/bugs/m103-a-thief-filled-the-ceiling.md)
+- [M106: A full pool of reports refused the revocation of a seated key](rules/bugs/m106-a-full-pool-refused-a-seated-keys-revocation.md)
+- [M107: A replacement was taken in place, and its newcomer's consent was refused](rules/bugs/m107-a-consent-found-no-place.md)
 - [P33: `--max-life 1ms` left a committee unable to rotate or freeze](rules/bugs/p33-a-life-too-short-to-rotate.md)
 - [R3: After a lost history, a reference is approved twice, with no hold](rules/bugs/r3-lost-history-frees-references.md)
 - [R11: A fleet that 0.3.0 restored still approved a lost reference again, in three ways](rules/bugs/r11-an-old-restore-frees-references.md)
@@ -110,6 +115,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M13: keeping a timeline that no replica holds loses the decisions from before the fork (partly open)](consensus/bugs/m13-a-timeline-with-no-replica.md)
 - [M37 and M42: only a quorum's clocks can say that a request is in time](consensus/bugs/m37-m42-only-a-quorum-can-say-in-time.md)
 - [M38: an old log outranked its shard's move](consensus/bugs/m38-an-old-log-outranks-a-move.md)
+- [M90: A fetch stuck to a holder of another timeline](consensus/bugs/m90-a-fetch-stuck-to-another-timeline.md)
+- [M101: the approvals of a quiet abandoned time stand](consensus/bugs/m101-a-quiet-abandoned-time-stands.md)
+- [M104: a kept replica that lags costs the decisions from before the fork](consensus/bugs/m104-a-lagging-kept-replica-costs-the-past.md)
 - [N9: a shard was handed to a replica that could not win](consensus/bugs/n9-handover-to-a-loser.md)
 - [Y1: Two timelines used the same terms, and replicas diverged](consensus/bugs/y1-terms-repeat.md)
 
@@ -213,7 +221,15 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M52: A growth into new zones could not be called off](fleet/bugs/m52-a-growth-could-not-be-called-off.md)
 - [M57: a node with a hung disk outlasted SIGTERM](fleet/bugs/m57-a-hung-disk-outlasts-sigterm.md)
 - [M66: A shard that is rebuilt onto nodes of 0.8.0 does not start](fleet/bugs/m66-a-rebuild-onto-old-nodes-waits.md)
-- [M67: A follower that has just become ready can delay a failover](fleet/bugs/m67-a-ready-follower-delays-a-failover.md)
+- [M67: A follower that had just become ready could delay a failover](fleet/bugs/m67-a-ready-follower-delays-a-failover.md)
+- [M75: a node of an abandoned roster stopped the live fleet, which advised deleting its data](fleet/bugs/m75-an-abandoned-roster-stops-the-live-fleet.md)
+- [M79: a reload took two certificates that every client refuses](fleet/bugs/m79-a-reload-took-a-certificate-that-clients-refuse.md)
+- [M80: a node whose file system hung ignored SIGTERM](fleet/bugs/m80-a-hung-file-system-outlasted-sigterm.md)
+- [M84: the advice to trust a disk undid a removal](fleet/bugs/m84-the-advice-to-trust-a-disk-undid-a-removal.md)
+- [M89: `--trust-disk` by root kept the node from starting](fleet/bugs/m89-roots-word-stopped-the-node.md)
+- [M94: a gate is slow past many deaf nodes (open)](fleet/bugs/m94-a-gate-is-slow-past-deaf-nodes.md)
+- [M102: a removal of the abandoned time outlasts `--give-up-timeline`](fleet/bugs/m102-an-abandoned-removal-lasts.md)
+- [M105: data that was synced back onto its first disk counted as empty](fleet/bugs/m105-data-synced-back-counted-as-empty.md)
 - [Refusals that waited ten seconds for no reason](fleet/bugs/needless-doubt.md)
 - [O2: a write-off took nodes that were running](fleet/bugs/o2-write-off-of-running-nodes.md)
 - [O4: growth put most of a shard on one machine](fleet/bugs/o4-majority-on-one-machine.md)
@@ -312,6 +328,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M54: a crash in the second try of a store's first write keeps its node from starting](storage/bugs/m54-a-second-try-of-the-first-write.md)
 - [M62: After a power cut, a damaged entry that was never committed stops its shard](storage/bugs/m62-an-uncommitted-entry-and-a-power-cut.md)
 - [M63: Votes used up the room in which full disks free themselves](storage/bugs/m63-votes-used-up-the-last-room.md)
+- [M71: a log that had expired passed for a lost disk](storage/bugs/m71-an-expired-log-passed-for-a-lost-disk.md)
+- [M73: one nearly full leader stopped every vote](storage/bugs/m73-one-full-leader-stopped-all-votes.md)
+- [M86: A damaged entry that the power cut itself left uncommitted stops its shard](storage/bugs/m86-a-power-cut-left-a-damaged-entry-uncommitted.md)
+- [M88: a checkpoint waited for room that its node held](storage/bugs/m88-a-checkpoint-waited-for-held-room.md)
+- [M92: a damaged entry past the end of a quiet shard's log kept its replica closed](storage/bugs/m92-a-damaged-entry-past-a-quiet-log.md)
 - [N4: One request to `/backup` took 270 MiB](storage/bugs/n4-backup-request-memory.md)
 - [N5: backups failed under a rate below the number of shards](storage/bugs/n5-backup-under-a-rate.md)
 - [O1: a backup made during growth restored without a shard](storage/bugs/o1-backup-during-growth.md)
@@ -396,8 +417,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M48: with a hung disk, `/healthz` gave no answer](serving/bugs/m48-a-hung-disk-silences-healthz.md)
 - [M58: a flood of slow votes had quick ones shed](serving/bugs/m58-slow-votes-shed-quick-ones.md)
 - [M59: under overload, decisions that were accepted expired](serving/bugs/m59-accepted-decisions-expire-under-overload.md)
-- [M60: one tenant's flood of foundings and rotations holds up the others (open)](serving/bugs/m60-enactments-are-checked-at-no-rate.md)
+- [M60: one tenant's flood of foundings and rotations holds up the others (partly open)](serving/bugs/m60-enactments-are-checked-at-no-rate.md)
 - [M61: one tenant's quota closed a connection that a proxy shared with another](serving/bugs/m61-a-quota-closed-a-proxys-connection.md)
+- [M74: after a stall, a quiet shard took no report, proposal or list](serving/bugs/m74-a-stall-shut-the-heavy-window.md)
+- [M93: busy peers hid a starved leader](serving/bugs/m93-busy-peers-hid-a-starved-leader.md)
+- [M99: a thief's padded enactments kept out his removal](serving/bugs/m99-padded-enactments-kept-out-a-removal.md)
 - [S9: five proposals of one member made each other start again for ever](serving/bugs/s9-vettings-evict-each-other.md)
 - [U4: Two new reads failed under narrow credentials](serving/bugs/u4-new-reads-under-narrow-credentials.md)
 - [W7: an inbox stream omits an alarm](serving/bugs/w7-an-inbox-omits-an-alarm.md)
@@ -494,6 +518,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M32: A thief was paid while his revocation waited](clients/bugs/m32-a-thief-was-paid-while-his-revocation-waited.md)
 - [M34: A signer gave up a decision that one node had forbidden](clients/bugs/m34-a-signer-gave-up-at-forbidden.md)
 - [M35: A fast clock dated the start of a watch by key](clients/bugs/m35-a-fast-clock-dated-a-watch.md)
+- [M36: A restore lost a revocation, and the thief was paid](clients/bugs/m36-a-restore-lost-a-revocation.md)
 - [M39: The proofs of a page's held approvals were all fetched at once](clients/bugs/m39-held-approvals-flooded-a-slow-link.md)
 - [M49: A signer throttled a slow policy that judges many lines at once](clients/bugs/m49-a-slow-policy-was-throttled.md)
 - [M50: The page offered a member's former key first, under her name](clients/bugs/m50-the-page-showed-two-carols.md)
@@ -502,6 +527,24 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M55: Python's verifier passed a held approval](clients/bugs/m55-python-verifies-a-held-approval.md)
 - [M56: to accept one loss hid the next](clients/bugs/m56-one-accepted-loss-hides-the-next.md)
 - [M65: The search for a proposal's twin let a thief keep out his removal](clients/bugs/m65-a-search-for-twins-kept-out-a-removal.md)
+- [M68: Two offline verifiers passed the approval of a key that left in a freeze](clients/bugs/m68-two-verifiers-passed-a-leaver.md)
+- [M69: The loss of a shard's disks lifted the hold of an approved revocation](clients/bugs/m69-a-shards-loss-lifted-a-hold.md)
+- [M70: A veto first listed every open decision](clients/bugs/m70-a-veto-waited-for-a-list.md)
+- [M72: A hold ended though its key was neither revoked nor pardoned](clients/bugs/m72-a-hold-ended-with-its-report.md)
+- [M76: After a policy's slow start, one backlog kept every place](clients/bugs/m76-a-slow-start-gave-a-backlog-every-place.md)
+- [M77: A stranger's large founding slowed the other committees](clients/bugs/m77-a-stranger-slowed-the-others.md)
+- [M78: One key's proposals pushed another committee's takeover off the page](clients/bugs/m78-a-flood-hid-a-takeover-on-the-page.md)
+- [M81: Small stalls and silences of the clients](clients/bugs/m81-what-reading-had-found-in-the-clients.md)
+- [M82: An owed approval of a lost committee stopped a feed for all](clients/bugs/m82-an-owed-approval-stopped-the-feed.md)
+- [M83: A signer spent a committee's places on decisions that had expired](clients/bugs/m83-expired-lines-took-a-committees-places.md)
+- [M85: A thief founded a lost committee again, and was paid](clients/bugs/m85-a-refounded-committee-paid-the-thief.md)
+- [M87: `finish-upgrade` stopped payments, and nothing had said that it would](clients/bugs/m87-finish-upgrade-held-payments-unannounced.md)
+- [M95: a wallet is given invisible characters as text (open)](clients/bugs/m95-a-wallet-is-given-invisible-text.md)
+- [M96: One stray report stopped a committee for good](clients/bugs/m96-a-stray-report-stopped-a-committee.md)
+- [M98: A waiting pardon ended the hold of a later revocation](clients/bugs/m98-a-waiting-pardon-ended-a-later-hold.md)
+- [M100: The look for an equal open had no bound](clients/bugs/m100-the-look-for-an-equal-open-had-no-bound.md)
+- [M108: After a restore, an executor refused each new approval as older than its state](clients/bugs/m108-a-restore-moved-the-horizon.md)
+- [M109: A stolen guardian barred the rotation that revoked him](clients/bugs/m109-a-stolen-guardian-barred-his-own-revocation.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](clients/bugs/n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](clients/bugs/n2-old-pager-is-blind.md)
 - [N3: a page that may lag gave a thief's proof](clients/bugs/n3-lagging-pages-give-a-thiefs-proof.md)
@@ -678,6 +721,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Holding later versions to what 0.1.0 stored](testing/fixtures.md): Data that each release wrote is kept, and must open whole.
 - [What fuzzing found](testing/fuzzing.md): What the fuzzers found.
 - [One committee from many lanes, and a client that notices silence](testing/generator.md): Many lanes of the load share one committee by reading its chain.
+- [Guards behind guards](testing/guards-behind-guards.md): Why tests stopped reaching the guards that they were written for, and what reaches each now.
 - [Schedules aimed at pairs of mechanisms](testing/hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
 - [Hostile rounds: retention, locks, the feed, restores and references](testing/hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
 - [Checking losses and safe defaults from outside](testing/losses-from-outside.md): Real fleets went through rollbacks, forks and restores beside wrong clocks, with every kind of reader. An export and both watches had a fault each.
@@ -696,6 +740,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A second reading of the last changes in 0.8.0](testing/the-last-changes-of-080.md): Five late changes were read against the code that they replaced. We found no wrong answer, one needless refusal and one stricter read.
 - [The last check of release 0.8.0, by a model that wrote none of its features](testing/the-last-check-of-080.md): The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
+- [What 0.8.0 admitted, and what became of it](testing/what-080-admitted.md): Each shortfall that this journal listed at release 0.8.0, with its fix, its test or its limit.
 
 ### Bugs
 

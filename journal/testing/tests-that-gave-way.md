@@ -8,19 +8,19 @@ A model read the history from 0.7.0 to 0.8.0, and found 14 tests and 18 places i
 
 | What gave way | Now |
 |---|---|
-| Clauses of promises I, L, O and S, the conditions for restarts in turn, and the caveat on the retention's clocks | They are back. Where I still fails, H11 is a known issue with a test |
+| Clauses of promises I, L, O and S, the conditions for restarts in turn, and the caveat on the retention's clocks | They are back. The known issues say where I still fails |
 | "No promise but L rests on a clock", and "no design could act otherwise" | Both are corrected |
 | C26, B20, C19, J30, J32, J34, a second first start, a slow clock in a bare majority, and the end of a restart's gap | They are fixed, but for what their files leave |
 | `a_starved_fleet_only_slows_down` lost its assertion on elections, and its limit on frames rose from 2 times to 8 | Both are back. Heartbeats are counted apart, and may come no faster than in a calm boot |
 | The draw of an overwritten tail was narrowed | It is as wide as at first, and D2 is fixed |
-| H11's expected failure was replaced by an easier path | It is an expected failure again |
+| H11's expected failure was replaced by an easier path | The old case came back, and passes since its fix |
 | A quick vote beside a flood could be shed without limit | It must be done again (M58) |
 | Followers did not check a rotation's signatures | They do again (M44) |
-| One tenant's flood of foundings had no id and no test | It is M60, which is open |
+| One tenant's flood of foundings had no id and no test | It is M60, which is fixed but for large requests |
 | A watch with a pager exited at a loss | It goes on (M53). One without a pager still exits, since its code is its only signal |
 | A loss has no start, and tests that it spares sound time were deleted | Upheld, since C15 showed those starts to be wrong. `--allow-gaps=TIME` now accepts past losses only (M56) |
 | A deadline could pass the longest life | Mostly fixed (M64) |
-| The independent check took `unsettled` and `on_hold` without bound | Both have a bound. But `on_hold` is excused for references for ever after a loss, even after a drill, and votes carry no `generation_id` |
+| The independent check took `unsettled` and `on_hold` without bound | Both have a bound. A loss excuses `on_hold` only until a drill, and "not on record" counts as a denial of a vote's item |
 | The executor's 45 s were missed, and that plan was run again alone | The limit never changed. To release and pay 400 held approvals took 16 s with 0.7.0, 12 s with 0.8.0 and 10 s now, in one run each on a busy machine |
 | A test of rebuilds started a dead node | Upheld. The old schedule is back too, as a test of the way out |
 | The simulator started every node before it vetted stores | Half the seeds now leave a dead one dead |
@@ -56,16 +56,33 @@ A third model read the same hunks from `10de5de5` to `f97a2681`, and ran nothing
 
 | What was weakened | Now |
 |---|---|
-| M13's expected failure was replaced by a case with `--keep-logs` | The old one is back too |
-| After seed 601003527, the judge excused a loss when one disk of five was wiped and two full ones had dropped expired logs | That is undone. The seed's false `loss` is open, and has no test |
-| A script of failovers had its timing changed | The old timing is back, as M67 |
+| M13's expected failure was replaced by a case with `--keep-logs` | The old one came back, and passes since logs are kept by default |
+| After seed 601003527, the judge excused a loss when one disk of five was wiped and two full ones had dropped expired logs | That is undone. The seed's false `loss` was M71, which is fixed |
+| A script of failovers had its timing changed | The old timing is back, and passes since M67's fix |
 | A planted bug named a test that had been renamed | It names the new one, and has not been run |
-| `what_a_restored_leader_writes…` and `a_history_owns_up_to_what_was_lost_while…` need a stale leader to log an open, which it probably no longer does | Not mended. Send a founding, assert that it was logged, and plant both bugs |
-| Eight process tests of founders take a 503 as their sign, which the wait for disks now gives anyway | Not mended. `would_know_of_a_growth` needs a test in the witness, and a planted bug |
-| The seeds' operator corrects a slow clock for any wait, also that of a timely request | Not mended |
-| The independent check allows `frozen` after one vote on any revocation under safeguards, and never demands it. Neither checker ends that excuse at a veto | Not mended |
-| Four tests of forged votes and `forgeries.rs` run only at level 7, where no audit is reached | Not mended. Run them at level 6 too |
-| E41's test now enacts, where it proposed and voted | Not mended. Run both |
-| The stage of locks restarts the node that the vetting was to find dead. Five scripts date their open only after the clock is corrected | Not mended |
+| `what_a_restored_leader_writes…` and `a_history_owns_up_to_what_was_lost_while…` need a stale leader to log an open, which it probably no longer does | Both send a founding, and assert that it was logged. Each catches its planted bug, the second only as two faults at once |
+| Eight process tests of founders take a 503 as their sign, which the wait for disks now gives anyway | Mended in part. Five catch a planted bug, and the witness has two tests of its own. Two in `starts.rs` catch theirs only by the status's advice |
+| The seeds' operator corrects a slow clock for any wait, also that of a timely request | It does so only for a request that is truly late. No planted bug shows that this bites |
+| The independent check allows `frozen` after one vote on any revocation under safeguards, and never demands it. Neither checker ends that excuse at a veto | Both checkers allow it from the old quorum on, and demand it. A veto no longer ends the hold |
+| Four tests of forged votes and `forgeries.rs` run only at level 7, where no audit is reached | They run at both levels |
+| E41's test now enacts, where it proposed and voted | It runs both ways |
+| The stage of locks restarts the node that the vetting was to find dead. Five scripts date their open only after the clock is corrected | The vetting kills a node itself, and CI demands that case. The scripts first date a founding under the fast clocks |
 
 That reader accepts the proof that M42's wait must stay. It does not accept that E8, T14, M36, Y12 or P1 has no fix. It found the checker's change for M32's second case only as much looser as that rule needs. Another read [the bench's new count of missed notices](bugs/the-bench-took-an-outage-for-missed-notices.md), and found one hole, which is mended.
+
+[Guards behind guards](guards-behind-guards.md) says why those tests had stopped biting, and so had eight of the first 271 planted bugs that were run.
+
+A fourth model read the same kinds of hunk from `f97a2681` to `e09ba38a`, and ran nothing. Six weakenings were mended on its word. These are not.
+
+| What is weakened | Cure |
+|---|---|
+| The checker excuses `frozen` for a report that was first sent after the upgrade, or after its key's removal. One script covers both | Note when each report was first sent |
+| M100's only test passes with no reads, since Python no longer looks | Count the command line's reads through a relay |
+| `forwarded_polls` keeps frames in order, which avoids a real fault: resent polls fill the leader's places | Add the same script without that, as an expected failure |
+| `consensus-forgotten-voter-wins` lost its script, and nobody has found what masks it there | Find that guard |
+| B13's expected failure takes any `interrupted`. Python's for P1 repeats a reported open, and no killed one | Narrow both |
+
+That reader found most of the narrower promises forced, or the cost of a fix. It holds that W's alarms out of turn stand in for a fix, and that M103 contradicts I.
+
+Three later changes have had no second reader. Each follows a changed rule. `no_node_starts_on_data_from_before_a_later_release_ran_it` begins with a new directory (E8), and Python's test of a stand-in's receipt pardons the loss (M85).
+The test of P15 now demands the opposite, since a restore does concern a committee that is founded after it (M85). So P15 has no test for other losses.
