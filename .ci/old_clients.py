@@ -72,6 +72,11 @@ def paid(file: str) -> list[str]:
     return [json.loads(line)["id"] for line in lines]
 
 
+def first_run(state: str) -> str:
+    """The executor of 0.3.0 saves no state if it stops at once. One that exists needs no option."""
+    return "--from-start" if RELEASE == "0.3.0" and not Path(state).exists() else ""
+
+
 def approvals_so_far(feed: Iterator[Any]) -> list[str]:
     """A page may end anywhere, as where a checkpoint did."""
     ids: list[str] = []
@@ -209,6 +214,7 @@ def new_requests_stop_them_aloud(client: quorate.Client) -> None:
 
     # Today's executor goes on from the same state, and has skipped nothing.
     assert paid("mixed-paid") == []
+    executor += f" {first_run('mixed.json')}"
     run(NEW, f"{executor} --genesis {committee.genesis} --once -- tee -a mixed-paid")
     assert paid("mixed-paid") == [new, later]
 
@@ -253,7 +259,7 @@ def passkeys_stop_them_aloud(client: quorate.Client) -> None:
     with suppress(quorate.Unrecognized, quorate.Invalid):
         raise AssertionError(committee.decision(approved).wait(30))
     assert paid("people-paid") == []
-    run(NEW, f"{executor} {pay}")
+    run(NEW, f"{executor} {first_run('people.json')} {pay}")
     assert paid("people-paid") == [approved]
 
 

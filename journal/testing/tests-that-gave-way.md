@@ -84,5 +84,5 @@ A fourth model read the same kinds of hunk from `f97a2681` to `e09ba38a`, and ra
 
 That reader found most of the narrower promises forced, or the cost of a fix. It holds that W's alarms out of turn stand in for a fix, and that M103 contradicts I.
 
-Three later changes have had no second reader. Each follows a changed rule. `no_node_starts_on_data_from_before_a_later_release_ran_it` begins with a new directory (E8), and Python's test of a stand-in's receipt pardons the loss (M85).
+Four later changes have had no second reader. Each follows a changed rule. The check of old clients passes `--from-start` where 0.3.0 has left no state (Y12). `no_node_starts_on_data_from_before_a_later_release_ran_it` begins with a new directory (E8), and Python's test of a stand-in's receipt pardons the loss (M85).
 The test of P15 now demands the opposite, since a restore does concern a committee that is founded after it (M85). So P15 has no test for other losses.
