@@ -39,7 +39,11 @@ fn an_executor_that_is_held_up_in_one_launch_makes_no_other_after_a_freeze() {
         desk.json(&format!("quorate rotation propose {shop} --freeze --approve"));
     }
     desk.ok(&format!("{OUTLAST_PERMITS}; kill -CONT {guard}"));
-    let is_over = || desk.waiting().iter().all(|[_, status]| status == "frozen");
+    let is_over = || {
+        let waiting = desk.waiting();
+        let has_read_all = desk.paid().len() + waiting.len() >= shops.len();
+        has_read_all && waiting.iter().all(|[_, status]| status == "frozen")
+    };
     until("each is paid or held", || !desk.paid().is_empty() && is_over());
     assert_eq!((desk.paid().len(), desk.waiting().len()), (1, 5));
 }
