@@ -68,3 +68,26 @@ An option that the operator must copy left the default unsafe, so `--keep-logs` 
 
 **Tests.** `plainly_giving_up_a_timeline_keeps_what_was_approved_before_the_fork` and `so_it_does_for_a_committee_that_rotated_in_an_abandoned_timeline_that_ran_on` were expected to fail.
 `kept_logs` also has moves, a rebuild, resumed machines and random forks, and the ordinary seeds now give up a timeline in this way. `so_it_does_if_the_kept_timeline_has_not_restarted_since_they_resumed` is expected to fail.
+
+## Why the rest has no fix
+
+This argument is a model's, and has had no second reader. Take two executions that differ only in when the machines were copied.
+
+| | First | Second |
+|---|---|---|
+| Before the copy | X is approved | Nothing happens |
+| The abandoned timeline | It goes on | X is approved, and it goes on |
+| The kept timeline | It has nothing witnessed that depends on X, and loses every replica of the shard | The same |
+| What X must read | `approved` | `interrupted` |
+
+The abandoned logs are equal, since a machine cannot tell that it was copied. So are the kept disks, since an approval reaches only its shard's replicas. Any rule thus errs in one of them.
+A restart at level 7 escapes that, because it has the end of the generation witnessed before it serves. Machines that resume do not know that anything has ended, a salvage may have no log from which to tell, and level 6 has no such record.
+If the shard has left all the nodes that have a log, or the logs were dropped, no voter has the decisions at all.
+
+Only a witness for every outcome would part the two, and [that was ruled out](../rollbacks.md#options): votes must go on without the fleet. These would narrow it, and were weighed by reading:
+
+| Option | What it would cure | Why it was not built |
+|---|---|---|
+| Put the running hashes into the ledger with each rotation | Both tests that are expected to fail, since their kept side rotates | Up to 29 hashes for each rotation, on every node and for ever. A shard that does not rotate gains nothing |
+| Have a salvage record the hashes of what it kept | A kept side that began with a salvage of a log that lagged | It needs another kind of record, since that is only a lower bound. As an end, it would cut off true disks that return |
+| Have the operator name the time of the copy | All, if the operator and the clocks are right | A wrong date would let abandoned approvals stand |

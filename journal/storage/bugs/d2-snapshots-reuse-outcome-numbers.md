@@ -24,3 +24,18 @@ If about half a million or more were lost, or the bookmark is one of over 64 in 
 
 **Limits.** A client of 0.8.0 drops the ladder, and is served as before. So are outcomes from before level 7. A hash has 32 bits. Branches that differ in no outcome look the same, so a watch can still miss what only opened on the other one.
 Two tests at the end of `rules/lineage.rs` are expected to fail, for level 6 and for that watch.
+
+## Why the limits stay
+
+This argument is a model's, and has had no second reader. Every machine is copied with its memory, at place 4. In one execution a reader is given X at 5, the copies resume with their clocks, and Y takes place 5. In the other nothing is put back, and the reader is given Y.
+The shard is then in one state in both, and must give Y in the first and not in the second. So the reader's place must depend on what it was given.
+
+- **A client of 0.8.0** that parses its bookmark sends the same bytes in both. No node can mend that.
+- **Below level 7** a node could hand out a hash, but no record has one to check it by, and 0.8.0 must still read those records. To compute it takes a read of the generation's whole archive, which the retention may have cut. A date in the bookmark helps only if the clocks did not go back too.
+- **A cursor** is a generation and a count, which are equal in both. The cures below were weighed by reading.
+
+| Option for cursors | What speaks against it |
+|---|---|
+| Put a hash or a date into the count | Counts would no longer be consecutive, and the page steps back through them by subtraction |
+| Send a hash of the events beside the cursor | It would cure new clients. It needs a hash for each kept event, and a new field in the watches, inboxes and subscriptions of every API and client. We judged that too much for the last change before a release |
+| Begin a generation after any long pause | A resumed machine may see no pause. A real one would interrupt items, though nothing was lost |

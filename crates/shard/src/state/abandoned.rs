@@ -3,6 +3,9 @@
 //! Its decisions from before the fork stay. The later ones must not stand: the kept timeline may have
 //! ended their epoch, given its number to other members, or approved what expired here. An archive cannot
 //! be cut at its new end, so the state notes a [`Cut`], and every reader passes over what that hides.
+//!
+//! A log whose marked ledger is on record mostly just lags, and then keeps all its outcomes. But approvals
+//! leave no record, so it too may have run on past the place where the fleet ended its generation.
 
 use super::stored::Row;
 use super::{
@@ -17,6 +20,7 @@ use quorate_protocol::stream::{OutcomesHash, Tag};
 use quorate_protocol::{Birth, EpochNumber, Failure, Generation, Id, Link, Name};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
+use std::convert::Infallible;
 use std::sync::Arc;
 
 /// If the fork lies more generations back, a committee that rotated after it loses all its decisions.
@@ -29,6 +33,8 @@ pub struct Parting {
     pub common: OutcomeNumber,
     /// The fleet's chains are proved to have every epoch that those outcomes name.
     pub shares_epochs: bool,
+    /// The fleet has all that the log has marked as witnessed, and so the ending of each archived proposal.
+    pub shares_ledger: bool,
 }
 
 /// Version 7 stores it as it is.
@@ -48,9 +54,10 @@ pub(super) struct Cuts(Vec<Cut>);
 struct Cut {
     after: OutcomeNumber,
     last: OutcomeNumber,
-    /// A proposal's record does not say when it ended, so all of these generations' are hidden.
-    /// The chain still tells which have run.
     generations: BTreeSet<Generation>,
+    /// A proposal's record does not say when it ended, so all of those generations' are hidden, or none.
+    /// The chain still tells which have run.
+    hides_proposals: bool,
 }
 
 impl Cuts {
@@ -59,15 +66,15 @@ impl Cuts {
     }
 
     pub fn hide(&self, id: &Id, record: &[u8]) -> bool {
-        let is_old = self.0.iter().any(|it| it.generations.contains(&id.generation()));
+        let mut cuts = self.0.iter().filter(|it| it.generations.contains(&id.generation()));
         let is_cut = || Row::outcome_number_in(record).is_some_and(|it| self.hide_outcome(it));
-        is_old && (super::stored::is_proposal(record) || is_cut())
+        cuts.any(|it| it.hides_proposals && super::stored::is_proposal(record) || is_cut())
     }
 }
 
 impl ShardState {
-    /// None unless the log is known to be of another timeline than the fleet's ledger, which has these `landmarks`.
-    /// An operator has said so if it `is_given_up`. `stored_hash` gives [`Self::stored_hash`].
+    /// Compares the log with the fleet's ledger, which has these `landmarks`. None leaves just what is archived.
+    /// An operator has said that they differ if it `is_given_up`. `stored_hash` gives [`Self::stored_hash`].
     pub fn parting<E>(
         &self,
         landmarks: &[&Record],
@@ -76,10 +83,12 @@ impl ShardState {
         stored_hash: impl Fn(OutcomeNumber) -> Result<Option<OutcomesHash>, E>,
     ) -> Result<Option<Parting>, E> {
         if is_on_record(self.saved.ledger.witnessed())? {
-            return Ok(None);
+            // Every ordinary salvage comes here, and none may wait for a damaged archive.
+            let hash = |number| stored_hash(number).unwrap_or(None);
+            return Ok(self.parting_on_record(landmarks, is_given_up, hash));
         }
         let Some(fork) = self.last_in_common(landmarks) else {
-            return Ok(Some(Parting { common: 0, shares_epochs: false }));
+            return Ok(Some(Parting { common: 0, shares_epochs: false, shares_ledger: false }));
         };
         let end = self.saved.v7.abandoned.ends.iter().find(|(of, _)| *of == fork.tag);
         let ends_on_record = end.map(|(_, head)| is_on_record(*head)).transpose()?;
@@ -97,7 +106,32 @@ impl ShardState {
         };
         let common = believed.max(proved.unwrap_or(0));
         let shares_epochs = ends_on_record == Some(true) || proved == Some(common);
-        Ok(Some(Parting { common, shares_epochs }))
+        Ok(Some(Parting { common, shares_epochs, shares_ledger: false }))
+    }
+
+    /// The election has left only committed entries, so no later term of their generation has others.
+    fn parting_on_record(
+        &self,
+        landmarks: &[&Record],
+        is_given_up: bool,
+        stored_hash: impl Fn(OutcomeNumber) -> Option<OutcomesHash>,
+    ) -> Option<Parting> {
+        // An older log may have a tail with no claims, and a successor with no birth.
+        let fork = self.last_in_common(landmarks).filter(|_| self.saved.has_v6_entry)?;
+        let common = match fork.theirs {
+            Some(theirs) => {
+                let rungs = theirs.rungs.iter().copied().filter(|it| it.0 <= fork.outcomes);
+                let Ok((proved, differs)) =
+                    self.highest_shared::<Infallible>(rungs, |it| Ok(stored_hash(it)));
+                match differs {
+                    true => fork.inherited.max(proved.unwrap_or(0)),
+                    false => fork.outcomes.min(theirs.outcomes),
+                }
+            }
+            None if fork.is_followed_there || is_given_up => return None,
+            None => fork.outcomes,
+        };
+        Some(Parting { common, shares_epochs: true, shares_ledger: true })
     }
 
     /// Whether a salvage would drop any outcome up to this one, since it is not archived.
@@ -115,11 +149,16 @@ impl ShardState {
         }
     }
 
-    pub(super) fn apply_parting(&mut self, Parting { common, shares_epochs }: Parting) {
+    pub(super) fn apply_parting(&mut self, parting: Parting) {
+        let Parting { common, shares_epochs, shares_ledger } = parting;
+        if shares_ledger && self.ended.archived() <= common {
+            return;
+        }
         let mut generations = self.saved.recovery.used.clone();
         generations.insert(self.saved.generation);
         let abandoned = &mut self.saved.v7.abandoned;
-        abandoned.cuts.0.push(Cut { after: common, last: self.ended.last(), generations });
+        let (last, hides_proposals) = (self.ended.last(), !shares_ledger);
+        abandoned.cuts.0.push(Cut { after: common, last, generations, hides_proposals });
         abandoned.keeps_slots = shares_epochs;
     }
 }

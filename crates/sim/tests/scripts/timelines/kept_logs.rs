@@ -367,9 +367,52 @@ fn outcome_of_a_quiet_abandoned_time(resumes: bool) -> Result<Outcome, Refusal> 
 }
 
 #[test]
-#[should_panic(expected = "open bug M101")]
 fn no_approval_stands_of_an_abandoned_time_that_had_nothing_witnessed() {
-    assert_ne!(outcome_of_a_quiet_abandoned_time(false), Ok(Outcome::Approved), "open bug M101");
+    assert_eq!(outcome_of_a_quiet_abandoned_time(false), Err(Refusal::Interrupted));
+}
+
+/// No fork shows, so nobody gives a timeline up. Once machines have resumed, only the hashes tell.
+#[test]
+fn a_quiet_abandoned_time_is_cut_off_with_no_operator_and_all_before_it_stays() {
+    for (resumes, checkpoint_ms, kept_approvals) in
+        [(false, 1000, 0), (false, 3_600_000, 5), (true, 1000, 3), (true, 3_600_000, 5)]
+    {
+        let mut scenario = Scenario::calm(7, 3, 1);
+        scenario.tuning.checkpoint_ms = checkpoint_ms;
+        let mut script = Script::new(scenario);
+        let (all, shard) = (script.others(&[]), script.replicas(0));
+        let proposal = script.propose(0, |it| it.max_life_ms -= 1);
+        assert_eq!(script.send(0, proposal.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
+        script.rotate_apart(0, 1);
+        let common = script.approved(0);
+        script.world.sleep(5000);
+        let (memories, first) = (script.snapshots(), script.back_up(&all));
+        let abandoned = script.go_on((3, 0));
+        script.world.sleep(5000);
+        let disks = script.back_up(&shard);
+        script.world.drop_frames();
+        if resumes {
+            script.resume_all(&memories)
+        } else {
+            script.restore(&first)
+        }
+        script.go_on((kept_approvals, 1));
+        script.cut_power(&shard);
+        script.world.drop_frames();
+        script.restore(&disks);
+        for _and_after_a_restart in 0..2 {
+            for item in &abandoned {
+                assert_eq!(script.outcome(0, item), Err(Refusal::Interrupted), "{resumes}");
+            }
+            assert_eq!(script.certify(0, &common), Ok(Outcome::Approved));
+            assert_eq!(script.fed(), [common.id]);
+            if checkpoint_ms == 1000 {
+                assert_eq!(script.outcome(0, &proposal), Ok(Outcome::Withdrawn));
+            }
+            script.world.sleep(5000);
+            script.restart(&all);
+        }
+    }
 }
 
 #[test]
@@ -379,7 +422,6 @@ fn nor_does_one_if_that_time_then_restarted_and_the_kept_one_resumed() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M104")]
 fn a_kept_replica_that_has_missed_a_rotation_costs_nothing_from_before_the_fork() {
     let mut scenario = Scenario::calm(5, 3, 1);
     scenario.tuning.checkpoint_ms = 3_600_000;
@@ -405,5 +447,5 @@ fn a_kept_replica_that_has_missed_a_rotation_costs_nothing_from_before_the_fork(
         timeline::give_up(Arc::new(disk), &[0], 1).unwrap();
     }
     script.start(&all);
-    assert_eq!(script.outcome(asked, &common), Ok(Outcome::Approved), "open bug M104");
+    assert_eq!(script.outcome(asked, &common), Ok(Outcome::Approved));
 }
