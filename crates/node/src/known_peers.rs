@@ -1,4 +1,4 @@
-//! What a node has learnt of who is in the fleet. It only ever moves forwards.
+//! What a node has learnt of who is in the fleet. It moves only forwards, unless its timeline is given up.
 //!
 //! A core that lost its disk, or got an old one back, starts from an old roster, and would let
 //! in nodes and keys that were voted out since. So this is kept apart from the data directory,
@@ -155,6 +155,9 @@ pub struct KnownPeers {
     /// Its number, which 0.8.0 did not note.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rival: Option<NodeId>,
+    /// It has given up the fleet committee's ledger, so [`Self::admitted`] may be of an abandoned time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_kept_roster: bool,
     /// The fleet committee's newest epoch that its witness has held.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fleet_epoch: Option<FleetEpoch>,
@@ -188,6 +191,7 @@ impl KnownPeers {
             last_start: 0,
             has_a_rival: false,
             rival: None,
+            awaits_kept_roster: false,
             fleet_epoch: None,
             later: BTreeSet::new(),
         }
@@ -451,6 +455,23 @@ impl KnownPeers {
         std::mem::replace(&mut self.admitted, news) != self.admitted
     }
 
+    /// Takes the roster of the timeline that was kept, though it may be older. Of the nodes that are out,
+    /// only its `members` come back.
+    ///
+    /// The core must have caught up with that roster. Until then nothing tells a removal of the abandoned
+    /// time from an earlier one, whose key may be a thief's.
+    pub fn take_kept_roster(&mut self, news: Admitted, members: &BTreeSet<NodeId>) {
+        let old = &self.admitted;
+        // Orders can come after the ledger, and a dead node's key must not return meanwhile.
+        let lacks_revivals = news.revivals < old.revivals;
+        let peers = (news.peers.0.iter())
+            .filter(|it| members.contains(&it.id) || !old.is_out(it.id))
+            .map(|it| old.peers.get(it.id).filter(|_| lacks_revivals).unwrap_or(it).clone());
+        let (peers, revivals) = (PeerList(peers.collect()), news.revivals.max(old.revivals));
+        self.admitted = Admitted { peers, revivals, ..news };
+        (self.removed, self.awaits_kept_roster) = (self.admitted.is_out(self.node), false);
+    }
+
     /// Notes that these nodes have joined, unless it has learnt their roster meanwhile.
     pub fn hear_of(&mut self, nodes: &PeerList) {
         self.later.extend(nodes.ids().filter(|id| *id >= self.admitted.next_node));
@@ -598,6 +619,26 @@ fn a_node_waits_for_later_ones_only_until_it_knows_their_roster() {
     known.learn(Admitted { roster_version: 1, next_node: 4, peers: shown.clone(), revivals: 0 });
     known.hear_of(&shown);
     assert!(known.has_heard_of(&shown) && known.later.is_empty());
+}
+
+#[test]
+fn a_kept_roster_brings_back_only_its_members_and_no_key_from_before_a_revival() {
+    let peer = |(id, seed): &(NodeId, u8)| {
+        let key = quorate_crypto::SecretKey::from_seed([*seed; 32]).public_key();
+        Peer { id: *id, key, address: "".into() }
+    };
+    let admitted = |roster_version, revivals, peers: &[_]| {
+        let peers = PeerList(peers.iter().map(peer).collect());
+        Admitted { roster_version, next_node: 4, peers, revivals }
+    };
+    let mut known = KnownPeers::none(Hash::ZERO, 2);
+    known.learn(admitted(5, 1, &[(0, 0), (1, 9)]));
+    assert!(known.removed);
+    known.take_kept_roster(admitted(1, 0, &[(0, 0), (1, 1), (2, 2), (3, 3)]), &[0, 1, 2].into());
+    assert_eq!(known.admitted, admitted(1, 1, &[(0, 0), (1, 9), (2, 2)]));
+    assert!(!known.removed);
+    known.learn(admitted(2, 1, &[(1, 9), (2, 2)]));
+    assert!(known.admitted.is_out(0), "the kept timeline's next removal counts");
 }
 
 #[test]

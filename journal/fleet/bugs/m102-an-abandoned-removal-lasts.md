@@ -1,6 +1,4 @@
-# M102: a removal of the abandoned time outlasts `--give-up-timeline`
-
-This bug is open.
+# M102: a removal of the abandoned time outlasts `--give-up-timeline` (partly open)
 
 **Found by** a model tester of [M75](m75-an-abandoned-roster-stops-the-live-fleet.md)'s fix, on real processes. The code before that fix has it too.
 
@@ -8,6 +6,21 @@ This bug is open.
 
 **Cause.** The list of peers only moves forwards, and a give-up resets it only after a split.
 
-**A cure that is left to try.** After a give-up, admit removed nodes until the node has caught up, and then take the kept ledger's roster.
+**Fix.** A give-up of the fleet committee's shard leaves a note in the list. Once the node has caught up with that shard's ledger, the list takes the kept roster, though its version may be lower. Of the nodes that were out, only that roster's members come back.
+By reading, the old list also ignored the kept timeline's next removals, until their version had reached its own. That ends too.
 
-**Test.** `a_node_that_gives_up_its_timeline_forgets_the_removals_in_it` is expected to fail.
+| Option, weighed by reading | What speaks against it |
+|---|---|
+| Admit removed nodes until the node has caught up | Every give-up would let in keys that were removed before the fork, and those may be a thief's |
+| Take the roster of whatever ledger it has copied so far | That may be a part, or an old peer's, from before such a removal |
+| Ask a peer that has not given up for its list | It would cure the first case below, but needs a new message in the handshake |
+
+**Left.** We tried seven sets of yielding nodes, in a fleet of four whose node 3 had been removed. Five ended healthy. The other two still wait, since the fleet committee's shard cannot serve:
+
+- Node 3 has that shard's only kept log.
+- Node 3 is the only node of the kept timeline. No node can then tell it from a thief who has its key and an old disk.
+
+The command now says what leads out: delete the list on the nodes that yielded, and run `--accept-empty`. The status can still advise a write-off.
+
+**Tests.** `a_node_that_gives_up_its_timeline_forgets_the_removals_in_it` was expected to fail. It now waits for the list itself, and not for fewer than five refusals, since those go on until the node has caught up.
+`a_timeline_that_is_only_on_a_removed_node_can_be_kept_as_the_command_advises` takes the way out, and `so_it_does_if_only_a_removed_node_has_the_kept_log_of_the_fleet_committee` is expected to fail.

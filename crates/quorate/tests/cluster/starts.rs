@@ -212,30 +212,67 @@ fn founders_can_also_end_a_split_by_losing_all_they_knew() {
     network.check_epochs(&committees);
 }
 
-#[test]
-#[should_panic(expected = "open bug M102: ")]
-fn a_node_that_gives_up_its_timeline_forgets_the_removals_in_it() {
+/// Starts four nodes, after `yielding` have given up a timeline that had removed node 3.
+fn after_an_abandoned_removal(yielding: &[u32]) -> Network {
     let network = Network::up(4, 3);
     let sh = |script| run("sh", &["-ec", script], network.dir.path());
     network.kill(0..4);
     sh("mkdir first; cp -a nodes cluster.toml first");
     network.heal();
     network.quorate("fleet remove 3 --key fleet/operator.key --yes");
-    until("it is shut out", || {
-        let list = fs::read(network.data_dir(0).with_file_name("node.peers.json")).unwrap();
-        let list: serde_json::Value = serde_json::from_slice(&list).unwrap();
-        list["admitted"]["peers"].as_array().unwrap().len() == 3
-    });
+    for id in 0..3 {
+        until("it is shut out", || count_admitted(&network, id) == 3);
+    }
     network.kill(0..4);
     sh("mv nodes abandoned; rm -rf home; mv first/* .");
     network.heal();
     network.kill(0..4);
-    sh("rm -r nodes/0; mv abandoned/0 nodes");
-    network.quorate("node --config nodes/0/node.toml --give-up-timeline");
+    for id in yielding {
+        let script = format!("rm -r nodes/{id}; mv abandoned/{id} nodes");
+        run("sh", &["-ec", &script], network.dir.path());
+        network.quorate(&format!("node --config nodes/{id}/node.toml --give-up-timeline"));
+    }
     network.cluster.start_all().unwrap();
+    network
+}
+
+fn count_admitted(network: &Network, id: u32) -> usize {
+    let list = fs::read(network.data_dir(id).with_file_name("node.peers.json")).unwrap();
+    let list: serde_json::Value = serde_json::from_slice(&list).unwrap();
+    list["admitted"]["peers"].as_array().unwrap().len()
+}
+
+#[test]
+fn a_node_that_gives_up_its_timeline_forgets_the_removals_in_it() {
+    for yielding in [&[0][..], &[0, 1]] {
+        let network = after_an_abandoned_removal(yielding);
+        for id in yielding {
+            // A list leaves out what the charter says.
+            until("it has the founders' roster again", || count_admitted(&network, *id) == 0);
+        }
+        until("all are ready", || network.quorate("fleet status").starts_with("healthy"));
+    }
+}
+
+#[test]
+fn a_timeline_that_is_only_on_a_removed_node_can_be_kept_as_the_command_advises() {
+    let network = after_an_abandoned_removal(&[0, 1, 2]);
+    network.kill(0..3);
+    for id in 0..3 {
+        fs::remove_file(network.data_dir(id).with_file_name("node.peers.json")).unwrap();
+        network.accept_empty(id);
+    }
+    network.heal();
+}
+
+/// Nodes 1 to 3 hold the fleet committee's shard.
+#[test]
+#[should_panic(expected = "open bug M102: ")]
+fn so_it_does_if_only_a_removed_node_has_the_kept_log_of_the_fleet_committee() {
+    let network = after_an_abandoned_removal(&[1, 2]);
     until("all are ready", || {
-        let refusals = network.metric(0, "quorate_peer_refusals_total");
-        assert!(refusals < Some(5.0), "open bug M102: it still refuses node 3");
+        let refusals = network.metric(1, "quorate_peer_refusals_total");
+        assert!(refusals < Some(20.0), "open bug M102: it still refuses node 3");
         network.quorate("fleet status").starts_with("healthy")
     });
 }
