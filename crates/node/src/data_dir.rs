@@ -125,13 +125,20 @@ pub fn id(dir: &Path) -> Result<Option<String>> {
     Ok(names.iter().filter_map(|it| it.to_str()?.strip_prefix(ID)).min().map(String::from))
 }
 
-/// When the file of that id was made, in nanoseconds, if the file system tells. No copy of the directory keeps that.
+/// When the file of that id was made, in nanoseconds. No copy of the directory keeps that.
 pub fn birth(dir: &Path, id: Option<&str>) -> Result<Option<String>> {
     let Some(id) = id else { return Ok(None) };
     let path = dir.join(format!("{ID}{id}"));
     let found = fs::metadata(&path).with_context(|| format!("cannot date {}", path.display()))?;
-    let age = found.created().ok().and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
-    Ok(age.map(|it| it.as_nanos().to_string()))
+    Ok(Some(date_of_birth(found.created().ok(), &found)))
+}
+
+/// Some file systems record no birth. Nothing writes to that file, so its last change of status will do.
+fn date_of_birth(recorded: Option<SystemTime>, file: &fs::Metadata) -> String {
+    match recorded.and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok()) {
+        Some(age) => age.as_nanos().to_string(),
+        None => format!("{}{:09}", file.ctime(), file.ctime_nsec()),
+    }
 }
 
 /// A full disk may have no room for that, and must not keep a node from starting.
@@ -519,5 +526,20 @@ mod tests {
                 owner(left).trim()
             );
         }
+    }
+
+    #[test]
+    fn a_copy_has_another_birth_also_where_none_is_recorded() {
+        let dir = tempfile::tempdir().unwrap();
+        let [original, copy] = ["original", "copy"].map(|it| dir.path().join(it));
+        let birth = |path| date_of_birth(None, &fs::metadata(path).unwrap());
+        fs::write(&original, "").unwrap();
+        let first = birth(&original);
+        // Some file systems count whole seconds.
+        std::thread::sleep(std::time::Duration::from_millis(1100));
+        let status = std::process::Command::new("cp").arg("-a").args([&original, &copy]).status();
+        assert!(status.unwrap().success());
+        assert_eq!(birth(&original), first);
+        assert_ne!(birth(&copy), first);
     }
 }

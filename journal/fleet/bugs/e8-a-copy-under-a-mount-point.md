@@ -100,6 +100,8 @@ A move to a new disk copies the directory, and mounts the copy over it. Both had
 
 **Cost.** To go back to the originals of half a shard, after running on copies, takes `--accept-empty`, unless their timeline is given up.
 
-**Left.** A file system that records no births cannot tell. Nor can any node tell a copy on which it has never run from a rollback.
+Where a file system records no births, that file's last change of status stands in, which no copy keeps either. `a_copy_has_another_birth_also_where_none_is_recorded` shows that, but no node was run on such a file system.
+
+**Left.** There, a `chown` or `chmod` of the original makes it pass for a new copy. And no node can tell a copy on which it has never run from a rollback.
 
 **Test.** `the_originals_that_a_move_to_new_disks_left_under_mount_points_do_not_count`.
