@@ -75,3 +75,5 @@ The seeds have a stage that unmounts half a shard or more just after an approval
 - **The newcomer.** A list that does not last is now refused, but only once it meets a used directory. So a fresh list beside an empty one still has that twin.
 - **A node with an unsure replica.** Its witness is unsure of a lost shard too, so it has not caught up by any measure. To count for the other shards, blankness would have to be per shard in every roll call.
 - **The move** is [mended](m9-a-known-loss-told-as-a-restart.md) where the proof has survived.
+
+`so_they_are_if_they_and_the_winner_all_run_the_last_release`, in the consensus crate, is expected to fail for five replicas. It plays the four of 0.8.0 with this release's code. For three none can be written, since only 0.8.0 would run in it.

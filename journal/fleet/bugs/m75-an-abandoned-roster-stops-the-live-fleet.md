@@ -18,3 +18,6 @@
 To forget them at every give-up would let founders with empty ledgers begin again without the later nodes.
 
 **Tests.** `the_side_that_went_back_can_be_kept_after_a_split_and_loses_nothing` and `a_node_that_was_rekeyed_in_an_abandoned_timeline_stops_no_other`. `founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_calls` now takes the other way out.
+
+**Why the stop has no test that is expected to fail.** Its schedule is `after_a_split`, step for step. Only the operator's intent differs, and the first and last of those tests go on from it in either way. Both demand the stop, so no code could also pass a test that forbids it.
+The wait for a node of the abandoned time has such a twin too: founders that were put back by mistake must wait for the later nodes that they remember.

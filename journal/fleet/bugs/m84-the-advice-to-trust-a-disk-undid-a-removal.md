@@ -13,3 +13,5 @@
 **Left.** Without a list, or with wrong dates, the word is believed.
 
 **Test.** `no_word_makes_a_directory_count_that_missed_the_last_start_of_the_last_release`.
+
+**Why what is left has no test.** With no list, or with dates that fit, the node has the same files whether the word is true or not. `nodes_that_keep_no_list_of_peers_come_back_from_a_power_cut_by_a_word_that_holds_once` demands that it is believed, so no code could pass a test that demands the opposite.

@@ -15,3 +15,4 @@ We also weighed never merging a row that has fallen. But a row can merge while i
 **Left.** Rows that merged below level 7 have forgotten. So has one whose spell still lasts, until the clocks are corrected, though the reader's clock is right.
 
 **Test.** `dates::a_full_table_forgets_no_spell_of_fast_clocks_and_invents_none`, in the shard crate, fails without that record.
+`nor_does_one_that_filled_before_the_upgrade` is expected to fail. A checkpoint of level 6 has no place for the record.

@@ -91,6 +91,20 @@ fn blank_voters_are_waited_for_whichever_side_runs_the_last_release() {
     }
 }
 
+/// Only B runs this release, and it hears just what it would after a plain power cut.
+#[test]
+#[should_panic(expected = "open bug M29")]
+fn so_they_are_if_they_and_the_winner_all_run_the_last_release() {
+    let mut group = Group::led_by_a(5, 5);
+    group.commit(A, "x");
+    group.run(LONG);
+    group.cut_power();
+    // That release marks no disk as blank, and its winner takes an empty voter for a newcomer.
+    [C, D, E].into_iter().for_each(|id| group.restore(id, Disk::default()));
+    group.raft(A).set_newcomers([C, D, E].into());
+    assert!(!group.a_wins_beside(&[A, C, D, E]), "open bug M29");
+}
+
 #[test]
 fn a_move_records_no_loss_while_its_new_voters_have_their_disks() {
     for (wiped, is_a_loss) in [([B, C], false), ([D, E], true)] {

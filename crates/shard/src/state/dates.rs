@@ -123,8 +123,9 @@ impl ShardState {
 }
 
 /// Each hour of uptime ends in an outage of ten minutes. In one of them the clocks are a minute fast.
-#[test]
-fn a_full_table_forgets_no_spell_of_fast_clocks_and_invents_none() {
+/// Returns the true times of the entries that `--until` omits. The log is at level 7 from minute `upgrade`.
+#[cfg(test)]
+fn omitted_by_a_full_table(upgrade: u64) -> Vec<Millis> {
     const HOUR_MS: Millis = 3_600_000;
     let (mut dates, mut merged, mut time_ms) = (Dates::default(), Merged::new(), 1000 * HOUR_MS);
     let mut entries = Vec::new();
@@ -132,15 +133,27 @@ fn a_full_table_forgets_no_spell_of_fast_clocks_and_invents_none() {
         let error_ms = if (610..620).contains(&minute) { 60_000 } else { 0 };
         dates.uptime_ms += 60_000;
         time_ms += if minute % 60 == 0 { 660_000 + minute } else { 60_000 };
-        dates.note(time_ms + error_ms, Some(&mut merged));
+        dates.note(time_ms + error_ms, (minute >= upgrade).then_some(&mut merged));
         entries.push((time_ms, time_ms + error_ms));
     }
     let (uptime_ms, offsets) = (dates.uptime_ms, dates.offsets(&merged, time_ms, dates.uptime_ms));
     assert!(merged.len() <= MAX_ROWS);
     let dating = Dating { now_ms: time_ms, uptime_ms, offsets, trusted_until_ms: 0 };
     for &(true_ms, date_ms) in &entries {
-        assert!(dating.latest_date_ms(true_ms, time_ms) >= date_ms, "`--until` omits {true_ms}");
         assert!(dating.earliest_date_ms(true_ms) <= date_ms, "`--since` omits {true_ms}");
     }
     assert_eq!(dating.latest_date_ms(time_ms - HOUR_MS, time_ms), time_ms - HOUR_MS);
+    entries.retain(|&(true_ms, date_ms)| dating.latest_date_ms(true_ms, time_ms) < date_ms);
+    entries.into_iter().map(|(true_ms, _)| true_ms).collect()
+}
+
+#[test]
+fn a_full_table_forgets_no_spell_of_fast_clocks_and_invents_none() {
+    assert_eq!(omitted_by_a_full_table(0).first(), None);
+}
+
+#[test]
+#[should_panic(expected = "open bug M91")]
+fn nor_does_one_that_filled_before_the_upgrade() {
+    assert_eq!(omitted_by_a_full_table(299 * 60).first(), None, "open bug M91");
 }
