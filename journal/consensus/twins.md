@@ -36,7 +36,7 @@ T is the moment at which the disks were copied. A is a shard's leader, and B to 
 
 ## Kept by choice
 
-Here the nodes could wait in place of answering. That lies outside the faults that a promise names, and the wait would be paid inside them. A [deadline past the longest life](../rules/bugs/m64-a-deadline-past-the-longest-life.md) now waits, except after a spell in which most clocks were fast.
+Here the nodes could wait in place of answering. That lies outside the faults that a promise names, and the wait would be paid inside them. A [deadline past the longest life](../rules/bugs/m64-a-deadline-past-the-longest-life.md) now waits.
 
 | Caveat | The twin | What waiting would cost |
 |---|---|---|

@@ -31,3 +31,14 @@
 **Cost.** In the case under Cost above, a request also waits if its window and the slow clock's error together exceed 24 hours. One that is signed by file may have only five minutes to spare.
 
 **Test.** `deadlines::a_fast_clock_in_a_bare_majority_does_not_widen_the_window_to_submit` saw the decision open without the fix. It was not tried on real processes.
+
+## The second fix: only a quorum's clocks count
+
+What is under "Left" above was a wrong answer, kept for availability. So the count from the last undisputed time is gone, and its two seconds of slack with it. An item opens only once the shard's time allows its terms.
+
+**Cost.** While only a bare majority runs and one of its clocks is slow, the wait under "Cost" above needs no restart of the leader. A clock that is over a day slow then holds up every open and proposal, until it is corrected or another replica runs. Votes, vetoes and reports go on.
+
+**Left.** The shard's time does not go back until a quorum's clocks are ten seconds behind it. So after a spell of fast clocks, a deadline that the spell had allowed can still be taken, but no later one.
+
+**Tests.** `a_clock_that_stays_fast_after_most_were_lets_in_no_deadline_past_the_longest_life` now passes, and `nor_does_a_fast_clock_let_a_deadline_pass_it_by_a_second` covers the slack.
+`one_slow_clock_refuses_nothing_while_a_bare_majority_is_up` is the first one's twin, and demanded the opposite answer. It now demands that the open waits and is not refused, that it is taken once a third clock runs, and that an earlier decision is approved meanwhile.

@@ -33,8 +33,6 @@ pub(crate) struct Uptime {
     began_ms: Millis,
     /// A time that a quorum's clocks had reached, and the count then.
     anchor: (Millis, Millis),
-    /// The same, from before half the running clocks were ahead of it.
-    undisputed: (Millis, Millis),
     /// What most running clocks had reached at the last count.
     median_ms: Millis,
 }
@@ -45,15 +43,7 @@ impl Uptime {
         let (lived_ms, span) = (cx.peers.lived_ms(), Span::begin(cx, shard));
         let count_ms = shard.state.uptime_ms();
         let anchor = (shard.state.time_ms(), count_ms);
-        Self {
-            count_ms,
-            lived_ms,
-            span,
-            began_ms: count_ms,
-            anchor,
-            undisputed: anchor,
-            median_ms: 0,
-        }
+        Self { count_ms, lived_ms, span, began_ms: count_ms, anchor, median_ms: 0 }
     }
 
     /// A time that both the count and most running clocks say has come.
@@ -101,17 +91,7 @@ impl Replicated {
         let current = self.readings(|node| clock_of(cx, node));
         let reached_ms = self.reached_by_quorum(cx);
         uptime.note_clocks(reached_ms, current[(current.len() - 1) / 2]);
-        if current[current.len() / 2] <= reached_ms.saturating_add(LONGEST_LAG_MS) {
-            uptime.undisputed = (reached_ms, uptime.count_ms);
-        }
         self.uptime.insert(uptime).count_ms
-    }
-
-    /// The last undisputed time, plus the count since. After a spell in which most clocks were fast, it may be ahead.
-    pub(crate) fn counted_time_ms(&self) -> Millis {
-        self.uptime
-            .as_ref()
-            .map_or(0, |it| it.undisputed.0.saturating_add(it.count_ms - it.undisputed.1))
     }
 
     pub(crate) fn tick_uptime(&mut self, cx: &Context<'_>) {

@@ -94,8 +94,7 @@ impl Arrivals {
         // A node that is only a moment later with its answer must not be named as missing.
         let dispute =
             dispute_by(cx, voters, |node| if may_fall { is_new(node) } else { runs(node) });
-        let counted_ms = shard.counted_time_ms();
-        shard.state.set_overdue(Overdue { time_ms, counted_ms, dispute });
+        shard.state.set_overdue(Overdue { time_ms, dispute });
         let requests = self.asked.pop_front()?.requests;
         self.held -= count_rows(&requests);
         Some(requests)

@@ -3,7 +3,6 @@
 //! Only what could make something happen waits. A rejection, a veto, a withdrawal or a report never does.
 
 use super::ShardState;
-use quorate_protocol::dating::Dating;
 use quorate_protocol::fleet::LEVEL;
 use quorate_protocol::{Choice, Dispute, MAX_SUBMIT_WINDOW_MS, Millis, Request, Subject, Unknown};
 
@@ -12,8 +11,6 @@ use quorate_protocol::{Choice, Dispute, MAX_SUBMIT_WINDOW_MS, Millis, Request, S
 pub(crate) struct Overdue {
     /// Every request that it has queued had come by then.
     pub time_ms: Millis,
-    /// The last time that a quorum's clocks agreed on, plus the uptime since.
-    pub counted_ms: Millis,
     /// Without one, only the age of the readings leaves a doubt, and that is soon over.
     pub dispute: Option<Dispute>,
 }
@@ -44,8 +41,9 @@ impl ShardState {
     ///
     /// One replica of three is down, and one is a month fast. By that clock alone, a decision could stay
     /// open for a month longer than its epoch allows, and so could the votes of keys that have left.
+    /// The uptime cannot speak for that clock, since both may have been fast when they last agreed.
     fn doubtful_start(&self, request: &Request, reached_ms: Millis) -> Option<Millis> {
-        let counted_ms = self.overdue.as_ref()?.counted_ms;
+        self.overdue.as_ref()?;
         let (committee, terms) = match request {
             Request::Open(it) => (it.body.committee, &it.body.terms),
             Request::Propose(it) => (it.body.next.committee(), &it.body.terms),
@@ -56,9 +54,8 @@ impl ShardState {
         let life_ms = live.config().max_life_ms.min(self.limits().max_life_ms);
         let by_life_ms = terms.deadline_ms.saturating_sub(life_ms);
         let by_window_ms = terms.submit_by_ms.saturating_sub(MAX_SUBMIT_WINDOW_MS);
-        // The count stands in for a clock that has fallen behind, and may be short by that slack.
-        let start_ms = by_life_ms.max(by_window_ms).saturating_sub(Dating::SLACK_MS);
-        (counted_ms < start_ms && reached_ms < start_ms.min(terms.submit_by_ms)).then_some(start_ms)
+        let start_ms = by_life_ms.max(by_window_ms);
+        (reached_ms < start_ms.min(terms.submit_by_ms)).then_some(start_ms)
     }
 
     /// The time from which a request is late, if that may have come though it has not by `reached_ms`.

@@ -121,10 +121,18 @@ fn a_minority_of_slow_clocks_sets_no_time_back() {
 fn one_slow_clock_refuses_nothing_while_a_bare_majority_is_up() {
     for (nodes, down) in [(3, 2..3), (5, 3..5)] {
         let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
-        script.cut_power(&FIVE[down]);
+        let earlier = script.open(0, DAY_MS);
+        script.cut_power(&FIVE[down.clone()]);
         script.skew(&[1], -YEAR_MS);
         script.world.sleep(10_000);
-        let item = script.open(0, 7 * DAY_MS - 1000);
+        assert_eq!(script.send(0, earlier.vote(Choice::Approve)), Ok(Outcome::Approved));
+        // Both clocks may have been a year fast, and that one corrected.
+        let item = script.sign_open(0, 7 * DAY_MS - 1000);
+        let answer = script.world.call(0, item.request.clone());
+        let waits = matches!(answer, Err(Failure::Unknown(Unknown::WaitingForClocks { .. })));
+        assert!(waits, "{answer:?}");
+        script.start(&FIVE[down][..1]);
+        assert_eq!(script.send(0, item.request.clone()), Ok(Outcome::Open));
         assert_eq!(script.send(0, item.vote(Choice::Approve)), Ok(Outcome::Approved));
     }
 }

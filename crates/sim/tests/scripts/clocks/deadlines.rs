@@ -375,7 +375,6 @@ fn items_expire_and_locks_open_while_most_running_clocks_are_right() {
 
 /// The nodes see the same as when both were right, and one has fallen behind.
 #[test]
-#[should_panic(expected = "open bug M64")]
 fn a_clock_that_stays_fast_after_most_were_lets_in_no_deadline_past_the_longest_life() {
     let mut script = Script::new(Scenario::calm(3, 3, 1));
     let shard = script.replicas(0);
@@ -386,5 +385,19 @@ fn a_clock_that_stays_fast_after_most_were_lets_in_no_deadline_past_the_longest_
     script.skew(&shard[1..2], 0);
     script.world.sleep(3000);
     let answer = script.world.call(shard[0], too_long.request).map(outcome_of);
-    assert!(answer.is_err(), "open bug M64: {answer:?}");
+    assert!(answer.is_err(), "{answer:?}");
+}
+
+#[test]
+fn nor_does_a_fast_clock_let_a_deadline_pass_it_by_a_second() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    let too_long = script.sign_open(0, DEFAULT_MAX_LIFE_MS + 6000);
+    script.cut_power(&shard[2..]);
+    script.skew(&shard[..1], 40_000);
+    script.world.sleep(5000);
+    let answer = script.world.call(shard[0], too_long.request.clone()).map(outcome_of);
+    assert!(answer.is_err(), "{answer:?}");
+    script.world.sleep(2000);
+    assert_eq!(script.send(shard[0], too_long.request), Ok(Outcome::Open));
 }
