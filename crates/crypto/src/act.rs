@@ -90,6 +90,10 @@ pub(crate) struct OpenFields<'a> {
 impl<'a> OpenFields<'a> {
     /// Nothing unless `canonical` is the open that has this `id`.
     pub fn of(canonical: &'a [u8], id: &[u8]) -> Option<Self> {
+        Self::read(canonical).filter(|_| id.starts_with(&Hash::of(canonical).0))
+    }
+
+    pub fn read(canonical: &'a [u8]) -> Option<Self> {
         const HAS_GENERATION_ID: u64 = 1 << 16;
         const GENERATION_ID_BYTES: usize = 16;
         const NONCE_AND_TIMES_BYTES: usize = 16 + 8 + 8;
@@ -106,8 +110,7 @@ impl<'a> OpenFields<'a> {
         from.raw(NONCE_AND_TIMES_BYTES)?;
         let payload = from.bytes()?;
         let reference = if from.0.is_empty() { &[] } else { from.bytes()? };
-        let is_named = from.0.is_empty() && id.starts_with(&Hash::of(canonical).0);
-        is_named.then_some(Self { committee, reference, rule, payload })
+        from.0.is_empty().then_some(Self { committee, reference, rule, payload })
     }
 }
 

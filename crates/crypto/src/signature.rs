@@ -138,6 +138,12 @@ impl Signature {
         matches!(self.0, Bytes::Bare(_))
     }
 
+    /// The canonical bytes of the open that a wallet displayed, if its envelope has them.
+    #[inline]
+    pub fn open(&self) -> Option<&[u8]> {
+        if self.is_bare() { None } else { self.parts().open }
+    }
+
     /// How it is kept beside its decision's open, of which a wallet's envelope is only a copy.
     pub fn without_open(&self) -> Self {
         self.parts().open.map_or_else(|| self.clone(), |_| Self::from(*self.bare()))

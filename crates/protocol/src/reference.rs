@@ -56,7 +56,7 @@ impl Reference {
 
     /// What level 7 asks besides. Whether a joiner or a selector shows depends on the font, so none is taken.
     pub fn check_all_seen(&self) -> Result<(), Refusal> {
-        refuse_unseen(self.as_str().chars().find(|c| is_ignorable(*c) || is_blank(*c)))
+        refuse_unseen(self.as_str().chars().find(|c| is_unseen(*c)))
     }
 
     /// It may hold any printable character, so escape it before it is shown.
@@ -74,6 +74,11 @@ fn refuse_unseen(found: Option<char>) -> Result<(), Refusal> {
     found.map(u32::from).map_or(Ok(()), |unseen| {
         Err(Refusal::invalid(format!("the reference has the unseen character U+{unseen:04X}")))
     })
+}
+
+/// Whether some font draws it as nothing.
+pub fn is_unseen(c: char) -> bool {
+    is_ignorable(c) || is_blank(c)
 }
 
 /// Letters and symbols that are drawn as nothing, though no Unicode property says so.

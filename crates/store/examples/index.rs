@@ -36,7 +36,8 @@ fn main() {
     let dir = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(dir.path()).unwrap());
     let mut store = Store::open(disk, "log", Options::default()).unwrap().0;
-    let wish = IndexWish { naming, after: 0, table_bytes: 2 << 20, takes_as_whole: false };
+    let wish =
+        IndexWish { namings: &[naming], after: 0, table_bytes: 2 << 20, takes_as_whole: false };
     let (mut upkeep, mut merged, mut misses) = (Duration::ZERO, 0, Vec::new());
     println!("millions  miss p50  miss p99  upkeep of each  merged for each  files  memory");
     for nth in 0..millions * 1_000_000 / PER_RUN {

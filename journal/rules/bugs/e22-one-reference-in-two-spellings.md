@@ -31,6 +31,25 @@ A model that read this page saw that its advice leads to a second payment. A pro
 
 A leader now also looks for the decomposed form NFD of a free reference, in memory and in the index. If that is taken, the open is refused as `on_hold`, which can clear since that decision may yet be rejected. The message says to send the stored spelling. It costs a second look at the index for each new reference that has accents.
 
-**Left.** Text with a joiner or a selector, or that is only partly decomposed, has too many spellings to look for. To find those, the index would have to be made again from the whole archive by a normalised key, while old entries replay by the old one. That was not tried.
+**Test.** `references::a_reference_that_was_stored_decomposed_bars_its_composed_form` in the simulator's scripts.
 
-**Tests.** `references::a_reference_that_was_stored_decomposed_bars_its_composed_form` in the simulator's scripts, and `so_does_one_that_was_stored_with_a_selector`, which is expected to fail.
+## Every stored spelling
+
+Text with a joiner or a selector, or that is only partly decomposed, has too many spellings to look for. So its plain form could still be approved a second time.
+
+**Fix.** The search now goes the other way. A stored reference that is not plain gets an *alias*, which is derived from its plain form. That form has no unseen characters, has ordinary spaces, and is in NFC. Memory and the index both list the decision under the alias too, and a leader looks for the alias of every free reference. That replaces the search for NFD.
+Only a decision that keeps its reference has an alias in the index, since a later rejection of one spelling would otherwise hide the approval of another. Replicas do not consult aliases, so old logs replay as they did.
+
+An index table now has one byte after its header. A table without it lacks the aliases, so it is made again from the archive. 0.8.0 ignores that byte, and leaves it out of what it writes.
+
+| Option, by reading only | Why not |
+|---|---|
+| List the decision under the plain reference's own key | It would save a look. But the index keeps one record for each key, so the two spellings would hide each other |
+| Look only if the reference is not ASCII | 0.8.0 took `w-4` with a blank U+2800, and the Kelvin sign for `K` |
+
+**Cost.** Each node reads its archive of references once, at its first start after 0.8.0, as after a restore. If that node leads meanwhile, opens and reads by reference wait, and on a nearly full disk they wait for room.
+Every open with a reference takes two looks at the index in place of one, also one that follows a recent rejection. [One look](../references.md#where-to-look) takes 2 to 4 µs from the page cache. We measured neither cost anew.
+
+**Left.** A leader that still runs 0.8.0 makes no such search.
+
+**Tests.** `so_does_one_that_was_stored_with_a_selector_or_in_any_other_spelling`, whose first case was expected to fail, and `a_later_rejection_of_one_spelling_hides_no_approval_of_another`. Both failed before. The store has `the_tables_of_an_earlier_release_are_made_again_with_every_name`.

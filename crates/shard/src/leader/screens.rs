@@ -8,7 +8,7 @@
 use super::queue::{Queue, shed_down_to};
 use super::turns::Turns;
 use crate::replicated::Replicated;
-use crate::state::{ArchiveReader, Digest, Screened, Screening, ShardState, Slot, Use};
+use crate::state::{ArchiveReader, Digest, Screened, Screening, ShardState, Slot, Use, alias_of};
 use crate::{Effect, Output, Pending};
 use quorate_protocol::Request;
 
@@ -25,8 +25,8 @@ const BATCHES_OF_CALM: u64 = 4;
 /// Opens whose references are to be searched for on disk.
 pub struct Screen {
     screening: Screening,
-    /// Each with the key of its reference, and that of any other spelling.
-    opens: Vec<(Pending, Slot, Digest, Option<Digest>)>,
+    /// Each with the key of its reference.
+    opens: Vec<(Pending, Slot, Digest)>,
     /// How many more of those that the index knows may be read from the archive.
     looks: usize,
     has_failed_to_look: bool,
@@ -37,8 +37,8 @@ pub struct Screen {
 impl Screen {
     /// Blocks on the disk.
     pub fn run(&mut self, archive: &impl ArchiveReader) {
-        for (nth, (pending, slot, own, other)) in self.opens.iter_mut().enumerate() {
-            let mut screen = |key| match self.screening.glance(key, archive) {
+        for (nth, (pending, slot, own)) in self.opens.iter_mut().enumerate() {
+            let mut screen = |key: &Digest| match self.screening.glance(key, archive) {
                 Ok(Screened::No) if self.looks > 0 => {
                     self.looks -= 1;
                     let found = self.screening.look(*slot, key, archive);
@@ -47,12 +47,12 @@ impl Screen {
                 }
                 glanced => glanced.map(|screened| (screened, None)),
             };
-            let found = match (screen(own), other) {
-                (Ok((Screened::Free(_), _)), Some(other)) => match screen(other) {
+            let found = match screen(own) {
+                Ok((Screened::Free(_), _)) => match screen(&alias_of(*own)) {
                     Ok((Screened::Taken(at), _)) => Ok((Screened::Respelt(at), None)),
                     found => found,
                 },
-                (found, _) => found,
+                found => found,
             };
             let Ok((screened, keeper)) = found else { return self.failed_at = Some(nth) };
             pending.caller.screened = screened;
@@ -145,10 +145,7 @@ impl Screens {
             let Request::Open(open) = &*pending.request else { unreachable!("only opens refer") };
             pending.caller.screened = Screened::No;
             match state.key_of(&open.body) {
-                Some((slot, key)) => {
-                    let other = state.decomposed_key_of(&open.body);
-                    opens.push((pending, slot, key, other))
-                }
+                Some((slot, key)) => opens.push((pending, slot, key)),
                 None => queue.push_screened(pending),
             }
         }

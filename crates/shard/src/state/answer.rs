@@ -159,6 +159,12 @@ impl ShardState {
             Ok(Answering::NotYet) if let Some(why) = self.why_overdue(request, now.reached_ms) => {
                 self.done(request, Err(why.into()))
             }
+            Ok(Answering::NotYet)
+                if let Request::Vote(vote) = request
+                    && let Err(why) = self.check_vote_was_shown(vote) =>
+            {
+                self.done(request, Err(why.into()))
+            }
             Ok(Answering::NotYet) => match request.committee().zip(self.search_before(request)) {
                 Some((name, search)) => self
                     .lookup(name, search, self.reveals(Some(name)))

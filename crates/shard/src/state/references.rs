@@ -17,16 +17,16 @@ use super::decision::Decision;
 use super::duplicates::Met;
 use super::ended::Block;
 use super::lookup::{Item, ReadAhead, Search};
-use super::stored::reference_in;
+use super::stored::{alias_in, reference_in};
 use super::{Answering, ArchiveReader, LogIndex, Lookup, OutcomeNumber, Serial, ShardState, Slot};
 use foldhash::HashMap;
 use quorate_crypto::Hash;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
     Answer, Epoch, Failure, Id, MAX_REFERENCE_BYTES, Name, Open, Reference, Refusal, Request,
-    Subject, Unknown,
+    Subject, Unknown, is_unseen,
 };
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use unicode_normalization::UnicodeNormalization;
 
@@ -55,6 +55,24 @@ pub(super) fn key_of(slot: Slot, reference: &[u8]) -> Digest {
     bytes[..4].copy_from_slice(&slot.0.to_le_bytes());
     bytes[4..][..length].copy_from_slice(&reference[..length]);
     digest_of(&bytes[..4 + length])
+}
+
+/// Stands for all the other spellings of the plain reference that has this key.
+///
+/// Level 7 refuses those spellings, so a program that wrote them now sends the plain one. If it then
+/// retries an open from before the upgrade, that must not be paid again.
+pub(crate) fn alias_of(plain: Digest) -> Digest {
+    plain.map(|byte| !byte)
+}
+
+/// The [alias](alias_of) that covers this reference, unless it is plain itself.
+pub(super) fn alias_for(slot: Slot, reference: &[u8]) -> Option<Digest> {
+    let text = str::from_utf8(reference).ok().filter(|it| !it.is_ascii())?;
+    let space = |c: char| if c.is_whitespace() && c != '\u{3000}' { ' ' } else { c };
+    let plain = String::from_iter(text.chars().filter(|c| !is_unseen(*c)).map(space).nfc());
+    let plain = plain.trim();
+    (plain != text && plain.len() <= MAX_REFERENCE_BYTES)
+        .then(|| alias_of(key_of(slot, plain.as_bytes())))
 }
 
 /// A decision's reference, and what tells the same payload from another.
@@ -106,7 +124,7 @@ pub enum Use {
     /// Its decision has ended without approval, and the witnesses have yet to hear. Until then, a
     /// recovery can still make that `interrupted`.
     Ending,
-    /// It is free, but a decision from before level 7 has its [decomposed](ShardState::decomposed_key_of) spelling.
+    /// It is free, but a decision from before level 7 has it in another spelling.
     Respelt,
     /// Only the archive knows.
     Unscreened,
@@ -138,6 +156,8 @@ enum Latest {
 #[derive(Default)]
 pub(super) struct References {
     latest: HashMap<Digest, Latest>,
+    /// Those keys of `latest` that have an [alias](alias_of), each after that.
+    aliases: BTreeSet<(Digest, Digest)>,
     /// The last outcome that has left memory.
     forgotten: OutcomeNumber,
     /// The checkpoints that archived it and later ones, each with its last.
@@ -158,7 +178,12 @@ impl References {
         if let Some(claim) = &decision.claim {
             let keeps_reference = decision.keeps_reference();
             self.latest.insert(claim.key, Latest::Ended { number, keeps_reference });
+            self.note_alias(decision.slot, claim);
         }
+    }
+
+    fn note_alias(&mut self, slot: Slot, claim: &Claim) {
+        self.aliases.extend(alias_for(slot, claim.reference.as_bytes()).map(|it| (it, claim.key)));
     }
 
     /// The outcomes up to `last` have left memory.
@@ -168,6 +193,7 @@ impl References {
             self.left_at = self.checkpoints.front().map_or(self.left_at, |(index, _)| *index);
             self.latest
                 .retain(|_, it| !matches!(it, Latest::Ended { number, .. } if *number <= last));
+            self.aliases.retain(|(_, key)| self.latest.contains_key(key));
             self.latest.shrink_to(4 * self.latest.len());
             self.edition = self.edition.wrapping_add(1);
         }
@@ -210,28 +236,21 @@ impl ShardState {
             _ => Use::Unscreened,
         };
         match self.use_in_memory(&key, 0).unwrap_or(archived) {
-            Use::Free if let Some(other) = self.decomposed_key_of(open) => {
-                match self.use_in_memory(&other, 0).unwrap_or(archived) {
-                    Use::Taken => Use::Respelt,
-                    of_other => of_other,
-                }
-            }
+            Use::Free => self.use_of_other_spellings(alias_of(key), archived),
             own => own,
         }
     }
 
-    /// The key of this open's reference in Unicode's form NFD, if that is another text.
-    ///
-    /// Level 7 refuses new references in that form, so a program that wrote them now composes each one.
-    /// If it then retries an open from before the upgrade, that must not be paid again.
-    pub(crate) fn decomposed_key_of(&self, open: &Open) -> Option<Digest> {
-        let text = open.reference.as_ref()?.as_str();
-        if text.is_ascii() || !unicode_normalization::is_nfc(text) {
-            return None;
+    fn use_of_other_spellings(&self, alias: Digest, archived: Use) -> Use {
+        let others = self.references.aliases.range((alias, [0; 16])..=(alias, [u8::MAX; 16]));
+        let mut uses = others.filter_map(|(_, key)| self.use_in_memory(key, 0));
+        match uses.find(|it| *it != Use::Free) {
+            Some(Use::Taken) => Use::Respelt,
+            Some(ending) => ending,
+            // That is said of the plain spelling, of which memory has a later decision.
+            None if archived == Use::Taken => Use::Free,
+            None => archived,
         }
-        let (other, slot) = (String::from_iter(text.nfd()), self.slot_of(open.committee).ok()?);
-        (other != text && other.len() <= MAX_REFERENCE_BYTES)
-            .then(|| key_of(slot, other.as_bytes()))
     }
 
     /// The decision that has ended with the reference of this open, and keeps it, if that is in memory.
@@ -285,7 +304,13 @@ impl ShardState {
     }
 
     /// For the decision that opens next.
-    pub(super) fn take_reference(&mut self, index: LogIndex, claim: Claim) -> Arc<Claim> {
+    pub(super) fn take_reference(
+        &mut self,
+        index: LogIndex,
+        slot: Slot,
+        claim: Claim,
+    ) -> Arc<Claim> {
+        self.references.note_alias(slot, &claim);
         self.saved.first_reference_at.get_or_insert(index);
         self.references.latest.insert(claim.key, Latest::InArena(self.decisions.next_serial()));
         claim.into()
@@ -312,8 +337,12 @@ impl ShardState {
             self.references
                 .note_ending(&row.decode().expect("it was encoded or checked here"), number);
         }
-        let open = self.decisions.all().filter_map(|it| Some((it.claim.as_ref()?.key, it.serial)));
-        self.references.latest.extend(open.map(|(key, serial)| (key, Latest::InArena(serial))));
+        for decision in self.decisions.all() {
+            if let Some(claim) = &decision.claim {
+                self.references.latest.insert(claim.key, Latest::InArena(decision.serial));
+                self.references.note_alias(decision.slot, claim);
+            }
+        }
     }
 
     /// With the ledger position that it reveals.
@@ -410,7 +439,7 @@ impl Screening {
     }
 }
 
-/// The latest decision with this reference in the archive.
+/// The latest decision with this key or alias in the archive.
 fn archived(
     slot: Slot,
     key: &Digest,
@@ -418,8 +447,11 @@ fn archived(
     archive: &impl ArchiveReader,
 ) -> Result<Option<Box<Decision>>, Failure> {
     let records = if through == 0 { Vec::new() } else { archive.referenced(slot, key, through)? };
-    let has_key =
-        |(_, record): &&(_, Vec<u8>)| reference_in(slot, record).is_some_and(|it| it.0 == *key);
+    let has_key = |(_, record): &&(_, Vec<u8>)| {
+        [reference_in, alias_in]
+            .iter()
+            .any(|name_in| name_in(slot, record).is_some_and(|it| it.0 == *key))
+    };
     let item = records.iter().find(has_key).map(|(id, record)| Item::decode(slot, id, record));
     match item.transpose().map_err(|why| archive.unreadable(why))? {
         Some(Item::Decision(decision)) => Ok(Some(decision)),

@@ -1,9 +1,10 @@
 //! Signatures with an envelope are kept whole, and paid for.
 
-use crate::shard::{Shard, config, key};
+use crate::shard::{Item, Shard, config, key};
 use quorate_crypto::{Algorithm, Batch, SecretKey, Signature};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
+use quorate_shard::state::FORMAT;
 
 fn batched(by: char, message: &[u8]) -> Signature {
     let batch = Batch::new([message; 4096]).unwrap();
@@ -53,4 +54,62 @@ fn every_kind_of_key_shares_an_entry_and_a_wallets_open_is_kept_once() {
         let are_bare = certificate.approvals.iter().map(|by| by.signature.is_bare());
         assert_eq!(Vec::from_iter(are_bare), [true, true, false, true]);
     }
+}
+
+/// A committee of `a` and a wallet, who must both approve.
+fn with_a_wallet(format: u8) -> (Shard, SecretKey) {
+    let wallet = SecretKey::from_bytes(Algorithm::Ethereum, &[4; 32]).unwrap();
+    let mut shard = Shard::of_format(format, Limits::default(), config("a", 1));
+    let members = [("a", key('a')), ("walt", &wallet)]
+        .map(|(name, key)| Member::voter(name.parse().unwrap(), key.public_key()));
+    let config = Config::new(members.into(), 2);
+    let epoch = Epoch::first(shard.live().network(), "people".parse().unwrap(), config).unwrap();
+    shard.name = epoch.committee();
+    shard.run(Request::Found(Link::found(epoch, [key('a'), &wallet]).into())).unwrap();
+    (shard, wallet)
+}
+
+fn open_as(shard: &mut Shard, by: &SecretKey, payload: &str) -> Result<(Open, Item), Refusal> {
+    let (opener, payload) = (by.public_key(), Payload(payload.as_bytes().to_vec().into()));
+    let open = Open { opener, payload, ..shard.opening('a').body }.sign(by);
+    shard.submit_open(&open).map(|item| (open.body, item))
+}
+
+fn vote_as(shard: &mut Shard, by: &SecretKey, on: &Open, choice: Choice) -> Result<Reply, Refusal> {
+    let vote = on.vote(&shard.live(), choice, by);
+    shard.run(Request::Vote(vote))
+}
+
+#[test]
+fn a_wallet_neither_opens_nor_approves_text_that_it_may_not_show() {
+    let (mut shard, wallet) = with_a_wallet(FORMAT);
+    for text in ["pay 1\u{200c}", "pay 1\u{200d}", "pay 1\u{e0030}", "1\u{fe0f}0", "\u{2800}"] {
+        let own = open_as(&mut shard, &wallet, text).err();
+        assert!(matches!(own, Some(Refusal::Invalid { .. })), "{text:?}: {own:?}");
+        let (open, item) = open_as(&mut shard, key('a'), text).unwrap();
+        vote_as(&mut shard, key('a'), &open, Choice::Approve).unwrap();
+        let approval = vote_as(&mut shard, &wallet, &open, Choice::Approve);
+        assert!(matches!(approval, Err(Refusal::OnHold { .. })), "{text:?}: {approval:?}");
+        vote_as(&mut shard, &wallet, &open, Choice::Reject).unwrap();
+        assert_eq!(shard.certificate(&item).outcome, Outcome::Rejected);
+    }
+    // The last two are displayed in hex.
+    for text in ["pay \u{8acb}\u{6c42} 1\u{20ac}\n", "0x1\u{200d}", "\0\u{200d}"] {
+        let (open, _) = open_as(&mut shard, &wallet, text).unwrap();
+        vote_as(&mut shard, &wallet, &open, Choice::Approve).unwrap();
+    }
+}
+
+#[test]
+fn what_a_wallet_signed_before_level_7_stands_and_verifies() {
+    let (mut shard, wallet) = with_a_wallet(6);
+    let (open, item) = open_as(&mut shard, &wallet, "pay 1\u{200d}").unwrap();
+    vote_as(&mut shard, &wallet, &open, Choice::Approve).unwrap();
+    shard.format = FORMAT;
+    vote_as(&mut shard, key('a'), &open, Choice::Approve).unwrap();
+    vote_as(&mut shard, &wallet, &open, Choice::Approve).unwrap();
+    shard.submit_open(&open.sign(&wallet)).unwrap();
+    let verdict =
+        shard.certificate(&item).verify(&shard.trust(), &shard.live(), &Default::default());
+    assert_eq!(verdict, Ok(Outcome::Approved));
 }

@@ -123,11 +123,36 @@ fn a_reference_that_was_stored_decomposed_bars_its_composed_form() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E22: ")]
-fn so_does_one_that_was_stored_with_a_selector() {
-    let (mut script, again) =
-        open_plainly_after_the_upgrade("Acme\u{2122}\u{fe0f}", "Acme\u{2122}", true);
-    assert!(script.given(0, &again).is_err(), "open bug E22: one invoice opens twice");
+fn so_does_one_that_was_stored_with_a_selector_or_in_any_other_spelling() {
+    for (stored, plain) in [
+        ("Acme\u{2122}\u{fe0f}", "Acme\u{2122}"),
+        ("\u{441}\u{200c}\u{447}", "\u{441}\u{447}"),
+        ("r\u{e9}sume\u{301}", "r\u{e9}sum\u{e9}"),
+        ("w-4\u{2800}", "w-4"),
+        ("\u{212a}", "K"),
+    ] {
+        for is_archived in [false, true] {
+            let (mut script, again) = open_plainly_after_the_upgrade(stored, plain, is_archived);
+            let refusal = script.given(0, &again).expect_err("one invoice opens twice");
+            assert!(refusal.to_string().contains("send it in that spelling"), "{refusal}");
+        }
+    }
+}
+
+/// The index keeps only the latest record under each name.
+#[test]
+fn a_later_rejection_of_one_spelling_hides_no_approval_of_another() {
+    let scenario = Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(3, 3, 1) };
+    let mut script = archiving(scenario);
+    script.ended(0, "caf\u{e9}", Choice::Reject);
+    script.ended(0, "caf\u{e9}\u{fe0f}", Choice::Approve);
+    script.ended(0, "cafe\u{301}", Choice::Reject);
+    for _ in 0..2 {
+        let again = script.refer(0, "caf\u{e9}", "pay");
+        script.given(0, &again).expect_err("one invoice opens twice");
+        script.world.sleep(ARCHIVED_MS);
+        script.restart(&[0, 1, 2]);
+    }
 }
 
 #[test]

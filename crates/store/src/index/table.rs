@@ -1,7 +1,7 @@
 //! A table: entries in the order of their hashes, placed so that a search needs nothing in memory.
 //!
 //! ```text
-//! table = page(header) page(entries)...
+//! table = page(header edition) page(entries)...
 //! page  = checksum:u64 length:u16 bytes zeros          (1 KiB)
 //! ```
 //!
@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 const DRAFT: &str = ".draft";
+/// Tables of earlier releases lack it, and have only one name of each record. Those releases ignore it.
+const EDITION: &[u8] = &[1];
 const PAGE_BYTES: usize = 1024;
 const PAGE_HEADER_BYTES: usize = 10;
 const ENTRIES_PER_PAGE: usize = (PAGE_BYTES - PAGE_HEADER_BYTES) / ENTRY_BYTES;
@@ -88,16 +90,20 @@ fn open_page(page: &[u8], place: (u64, u64)) -> Option<&[u8]> {
 pub struct Table {
     pub header: Header,
     pub path: String,
+    /// It is of this [`EDITION`]. Any other is made again.
+    pub is_current: bool,
     file: Arc<dyn File>,
 }
 
 impl Table {
     pub fn open(disk: &dyn Disk, path: String) -> Result<Self, Error> {
-        let mut table = Self { header: Header::default(), file: disk.open(&path)?, path };
+        let (header, file) = (Header::default(), disk.open(&path)?);
+        let mut table = Self { header, file, path, is_current: false };
         let mut page = [0; PAGE_BYTES];
         table.read(0, &mut page)?;
-        let header = open_page(&page, (0, 0)).and_then(|it| postcard::from_bytes(it).ok());
-        table.header = header.ok_or_else(|| table.damaged("its header is corrupt"))?;
+        let header = open_page(&page, (0, 0)).and_then(|it| postcard::take_from_bytes(it).ok());
+        let (header, edition) = header.ok_or_else(|| table.damaged("its header is corrupt"))?;
+        (table.header, table.is_current) = (header, edition == EDITION);
         Ok(table)
     }
 
@@ -180,7 +186,8 @@ impl Writer {
     /// It will be given at most `entries`.
     pub fn new(disk: &dyn Disk, path: String, header: Header, entries: u64) -> Result<Self, Error> {
         let (draft, homes) = (draft_of(&path), entries.div_ceil(ENTRIES_PER_HOME));
-        let table = Table { header: Header { homes, ..header }, file: disk.create(&draft)?, path };
+        let (header, file) = (Header { homes, ..header }, disk.create(&draft)?);
+        let table = Table { header, file, path, is_current: true };
         Ok(Self { table, draft, page: Vec::new(), unwritten: Vec::new() })
     }
 
@@ -220,7 +227,7 @@ impl Writer {
     pub fn finish(mut self, disk: &dyn Disk, dir: &str) -> Result<Table, Error> {
         self.close_page()?;
         self.write()?;
-        put_page(&mut self.unwritten, &encode(&self.table.header), (0, 0));
+        put_page(&mut self.unwritten, &[&encode(&self.table.header), EDITION].concat(), (0, 0));
         self.table.file.write_at(0, &self.unwritten)?;
         self.sync()?;
         disk.rename(&self.draft, &self.table.path)?;

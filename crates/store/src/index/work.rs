@@ -30,7 +30,7 @@ pub enum Task {
         archive: Snapshot,
         after: u64,
         bytes: usize,
-        naming: Naming,
+        namings: &'static [Naming],
         salt: u64,
         fresh: Arc<Vec<Entry>>,
     },
@@ -83,9 +83,10 @@ impl Work {
                 }
                 Ok(Outcome::Loaded(tables))
             }
-            Task::Scan { archive, after, bytes, naming, salt, fresh } => {
-                let mut scanned = scan(&archive, after, bytes, |key, value| {
-                    naming(key, value).map(|(name, order)| entry(hash(&name, salt), order, key))
+            Task::Scan { archive, after, bytes, namings, salt, fresh } => {
+                let mut scanned = scan(&archive, after, bytes, |key, value, entries| {
+                    let names = namings.iter().filter_map(|naming| naming(key, value));
+                    entries.extend(names.map(|(name, order)| entry(hash(&name, salt), order, key)));
                 })?;
                 scanned.fresh = latest_of_each(scanned.fresh, &fresh);
                 Ok(Outcome::Scanned(scanned))
@@ -150,6 +151,7 @@ fn load(
     {
         let table = unless_damaged(Table::open(disk, format!("{dir}/{name}")))?.filter(|it| {
             (it.header.after, it.header.through) == (after, through)
+                && it.is_current
                 && tables.first().is_none_or(|first| first.header.salt == it.header.salt)
         });
         let Some(table) = table else { break };
@@ -157,7 +159,7 @@ fn load(
         reached = through;
     }
     if let Some(Header { through, anchor, .. }) = tables.last().map(|it| it.header)
-        && scan(archive, through - 1, 0, |_, _| None)?.last != Some((through, anchor))
+        && scan(archive, through - 1, 0, |_, _, _| ())?.last != Some((through, anchor))
     {
         tables.clear();
     }
@@ -169,7 +171,7 @@ fn scan(
     archive: &Snapshot,
     after: u64,
     bytes: usize,
-    entry_of: impl Fn(&crate::Key, &[u8]) -> Option<Entry>,
+    add_entries: impl Fn(&crate::Key, &[u8], &mut Vec<Entry>),
 ) -> Result<Scanned, Error> {
     let mut scanned = Scanned::default();
     for part in archive.copied_parts_after(after) {
@@ -179,7 +181,7 @@ fn scan(
         let (part, mut sum) = (part?, 0u64);
         part.read(|key, value| {
             sum = sum.wrapping_add(digest(key, value));
-            scanned.fresh.extend(entry_of(key, value));
+            add_entries(key, value, &mut scanned.fresh);
             scanned.bytes += key.len() + value.len();
         })?;
         scanned.last = Some((part.index, sum));

@@ -20,8 +20,8 @@ const REST_MS: u64 = 50;
 /// How a caller wants a group's archive indexed.
 #[derive(Clone, Copy)]
 pub struct IndexWish {
-    /// Finds the name in a record.
-    pub naming: Naming,
+    /// Each finds one name in a record.
+    pub namings: &'static [Naming],
     /// No checkpoint up to this index has archived a record with a name.
     pub after: u64,
     /// A table is written once this much of the archive has been read since the last.
@@ -204,13 +204,13 @@ impl Store {
         let bytes = (MOST_FRESH * wish.table_bytes).saturating_sub(*fresh_bytes);
         let is_behind = *complete_through < Some(newest.unwrap_or(0));
         let after = next.through.max(complete_through.unwrap_or(0)).max(wish.after);
-        let (naming, salt, fresh) = (wish.naming, index.salt, index.fresh.clone());
+        let (namings, salt, fresh) = (wish.namings, index.salt, index.fresh.clone());
         if is_behind && bytes > 0 {
             return Some(Task::Scan {
                 archive: self.snapshot(group),
                 after,
                 bytes,
-                naming,
+                namings,
                 salt,
                 fresh,
             });

@@ -1,10 +1,12 @@
 //! The index finds the latest record with a name, whatever has happened to its files or to the archive.
 
 use crate::{DIR, entry, fill, tiny};
-use quorate_store::{Disk, Error, IndexWish, Key, Leeway, Name, Options, Run, SimDisk, Store, key};
+use quorate_store::{
+    Disk, Error, IndexWish, Key, Leeway, Name, Naming, Options, Run, SimDisk, Store, key,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 const GROUP: u64 = 1;
 const PER_RUN: u64 = 40;
@@ -30,7 +32,8 @@ impl Node {
     fn on(disk: SimDisk, retention_ms: Option<u64>) -> Self {
         let options = Options { retention_ms, opening: disk.writes(), ..tiny() };
         let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
-        let wish = IndexWish { naming, after: 0, table_bytes: 3000, takes_as_whole: false };
+        let wish =
+            IndexWish { namings: &[naming], after: 0, table_bytes: 3000, takes_as_whole: false };
         store.want_index(GROUP, wish);
         Self { disk, store, now_ms: 0, retention_ms }
     }
@@ -108,6 +111,32 @@ fn the_latest_record_of_each_name_is_found_in_few_tables_that_a_restart_keeps() 
     assert_eq!(node.store.indexed_through(GROUP), None);
     assert!(node.settle().unwrap() <= 3, "it read the archive again");
     node.assert_finds(0..100 * PER_RUN, recurring);
+}
+
+/// An earlier release wrote nothing after a table's header, and gave each record only one name.
+#[test]
+fn the_tables_of_an_earlier_release_are_made_again_with_every_name() {
+    const SECOND: u64 = 1 << 50;
+    let mut node = Node::new(1);
+    node.live(20, recurring).unwrap();
+    assert!(!node.tables().is_empty());
+    for (path, _) in node.tables() {
+        let (file, mut page) = (node.disk.open(&path).unwrap(), [0; 1024]);
+        file.read_at(0, &mut page).unwrap();
+        page[8] -= 1;
+        let sum = xxh3_64(&page[10..][..page[8].into()]);
+        page[..8].copy_from_slice(&sum.to_le_bytes());
+        file.write_at(0, &page).and_then(|()| file.sync()).unwrap();
+    }
+    let mut node = node.restart();
+    let namings: &[Naming] = &[naming, |key, value| {
+        naming(key, &(SECOND + u64::from_le_bytes(*value.first_chunk()?)).to_le_bytes())
+    }];
+    let wish = IndexWish { namings, after: 0, table_bytes: 3000, takes_as_whole: false };
+    node.store.want_index(GROUP, wish);
+    node.settle().unwrap();
+    node.assert_finds(0..20 * PER_RUN, recurring);
+    node.assert_finds(0..20 * PER_RUN, |stamp| SECOND + recurring(stamp));
 }
 
 #[test]

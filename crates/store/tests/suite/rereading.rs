@@ -23,10 +23,10 @@ fn name_of(key: &Key) -> Name {
 fn open(disk: &SimDisk, opening: u64, retention_ms: Option<u64>) -> Store {
     let options = Options { opening, retention_ms, ..tiny() };
     let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
-    let naming = |key: &Key, _: &[u8]| Some((name_of(key), 0));
+    let namings: &[quorate_store::Naming] = &[|key, _| Some((name_of(key), 0))];
     store.want_index(
         GROUP,
-        IndexWish { naming, after: 0, table_bytes: 3000, takes_as_whole: false },
+        IndexWish { namings, after: 0, table_bytes: 3000, takes_as_whole: false },
     );
     store
 }
