@@ -28,9 +28,19 @@ from quorate import (
 )
 
 
+def open_briefly(committee, key, seconds=3):
+    """On a starved machine an open can take longer than its life, and is then rightly refused."""
+    try:
+        return committee.open(b"pay", key, life=timedelta(seconds=seconds))
+    except Refused as refusal:
+        if refusal.code != "too_late" or seconds > 12:
+            raise
+        return open_briefly(committee, key, 2 * seconds)
+
+
 def test_a_decision_ends_in_each_way(committee, alice, bob, carol):
     approved, rejected, withdrawn = (committee.open(b"pay", alice) for _ in range(3))
-    expired = committee.open(b"pay", bob, life=timedelta(seconds=3))
+    expired = open_briefly(committee, bob)
     with pytest.raises(StillOpen):
         approved.wait(0.05)
     for key in (alice, bob):

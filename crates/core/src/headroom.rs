@@ -11,7 +11,7 @@ const PARTS_OF_RESERVE: u64 = 8;
 const MOST_BYTES: u64 = 8 << 20;
 /// Another program may take the room at any time, so no more than this is taken on an old measurement.
 const UNMEASURED_BYTES: u64 = 64 << 10;
-/// Below the reserve, so much may stay on the disk after it has expired.
+/// Below the reserve, a segment is sealed at this size, or once any of it has expired.
 const SHORTEST_SEGMENT_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Headroom {

@@ -10,10 +10,14 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 pub const DIR: &str = "spare";
 /// Each of these is an eighth of the headroom.
 const FOR_STARTS: usize = 4;
+/// A program that is still filling the disk would take the large file's room too. So that is given back
+/// only once the free space has not fallen by a small file's size for this long.
+const SETTLING: Duration = Duration::from_secs(2);
 
 pub struct Ballast {
     data_dir: PathBuf,
@@ -23,6 +27,8 @@ pub struct Ballast {
     /// What the shards' next checkpoints need, and how much of that the large file is known to hold.
     checkpoint_bytes: u64,
     provided_bytes: u64,
+    /// While the large file is needed: what the free space last fell to, and when.
+    last_fall: Option<(u64, Instant)>,
 }
 
 /// Work that may block.
@@ -36,6 +42,7 @@ impl Ballast {
             held: 0,
             checkpoint_bytes: 0,
             provided_bytes: 0,
+            last_fall: None,
         };
         // A copy of such a file holds no room.
         let is_held = |file: &usize| fs::metadata(this.path(*file)).is_ok_and(|it| it.blocks() > 0);
@@ -65,11 +72,22 @@ impl Ballast {
     /// What is to be done now. A disk that cannot say what is free stops the node elsewhere.
     pub fn tend(&mut self, is_starting: bool) -> Option<Change> {
         let space = rustix::fs::statvfs(&self.data_dir).ok()?;
-        self.tend_with(space.f_bavail.saturating_mul(space.f_frsize), is_starting)
+        self.tend_at(Instant::now(), space.f_bavail.saturating_mul(space.f_frsize), is_starting)
     }
 
-    fn tend_with(&mut self, free: u64, is_starting: bool) -> Option<Change> {
-        let is_needed = match self.held {
+    fn tend_at(&mut self, now: Instant, free: u64, is_starting: bool) -> Option<Change> {
+        let last_fall = self.last_fall.take().filter(|(to, _)| free + self.size(0) >= *to);
+        let (to, at) = last_fall.unwrap_or((free, now));
+        if !is_starting && self.is_needed(free, false) && now < at + SETTLING {
+            self.last_fall = Some((to, at));
+            return None;
+        }
+        self.tend_with(free, is_starting)
+    }
+
+    /// Whether the disk needs the room of the last file.
+    fn is_needed(&self, free: u64, is_starting: bool) -> bool {
+        match self.held {
             0 => false,
             1..=FOR_STARTS => is_starting && free < self.size(0) / 2,
             // A checkpoint waits with any less, and nothing else may write enough to reach the headroom.
@@ -77,8 +95,11 @@ impl Ballast {
                 free <= (headroom_bytes(self.reserve_bytes) * 5 / 4 + self.checkpoint_bytes)
                     .min(self.reserve_bytes)
             }
-        };
-        if is_needed {
+        }
+    }
+
+    fn tend_with(&mut self, free: u64, is_starting: bool) -> Option<Change> {
+        if self.is_needed(free, is_starting) {
             (self.held, self.provided_bytes) = (self.held - 1, 0);
             let path = self.path(self.held);
             tracing::warn!(free, "the disk is full, so the node gives back room that it had held");
@@ -108,7 +129,9 @@ fn hold(path: &Path, bytes: u64) -> io::Result<()> {
     }
     let file = File::options().append(true).create(true).open(path)?;
     #[cfg(target_os = "linux")]
-    rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes)?;
+    rustix::io::retry_on_intr(|| {
+        rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes)
+    })?;
     crate::private::restrict(path)
         .and(crate::private::restrict(&path.with_file_name("")))
         .map_err(io::Error::other)?;
@@ -150,4 +173,27 @@ fn it_grows_with_the_checkpoints_and_is_given_back_once_they_do_not_fit() {
     };
     let steps = [(100, 0), (100, 6), (100, 1), (9, 6), (8, 6), (100, 1)];
     assert_eq!(steps.map(|(free, checkpoint)| held_mib(free, checkpoint)), [4, 10, 10, 10, 0, 5]);
+}
+
+#[test]
+fn a_program_that_writes_until_the_disk_is_full_gets_none_of_the_room() {
+    const KIB: u64 = 1 << 10;
+    // What is free at each second, and the second at which the large file goes.
+    for (free_kib, given_at) in [
+        (&[9000, 2500, 2000, 1500, 1000, 500, 0, 0, 0][..], 8),
+        // The node's own small writes do not put it off.
+        (&[2500, 2496, 2492], 2),
+        // Nor does a file that comes and goes.
+        (&[0, 2000, 0], 2),
+        (&[0, 9000, 9000, 2000, 0, 0, 0], 6),
+    ] {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut ballast, start) = (Ballast::open(dir.path(), 16 << 20), Instant::now());
+        while let Some(change) = ballast.tend_at(start, 100 << 20, false) {
+            change();
+        }
+        let mut seconds = (0..).map(|it| start + Duration::from_secs(it)).zip(free_kib);
+        let given = seconds.position(|(now, it)| ballast.tend_at(now, it * KIB, false).is_some());
+        assert_eq!(given, Some(given_at), "{free_kib:?}");
+    }
 }

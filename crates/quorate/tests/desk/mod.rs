@@ -10,7 +10,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, io};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
@@ -142,6 +142,18 @@ impl Desk {
     #[track_caller]
     pub fn id(&self, command: &str) -> String {
         self.json(command)["id"].as_str().unwrap().into()
+    }
+
+    /// The same, with a short `--life`. If the command is refused after it has outlasted that, it gets twice as long.
+    #[track_caller]
+    pub fn id_with_life(&self, command: &str, seconds: u64) -> String {
+        let (start, full) = (Instant::now(), format!("{command} --life {seconds}s --yes --json"));
+        let output = self.shell(&full).output().unwrap();
+        if output.status.code() == Some(3) && start.elapsed().as_secs() >= seconds {
+            return self.id_with_life(command, 2 * seconds);
+        }
+        assert!(output.status.success(), "`{full}`: {output:?}");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["id"].as_str().unwrap().into()
     }
 }
 

@@ -15,8 +15,7 @@ use tokio::runtime::Runtime;
 const BACK_UP: &str = "quorate fleet backup --out backup";
 const VERIFY: &str = "quorate fleet backup --verify backup";
 const RESTORE: &str = "quorate cluster restore --from backup --dir restored";
-const SHORT_LIVED: &str =
-    "quorate decision open treasury pay --life 2s --approve -k alice.key -k bob.key";
+const PAY: &str = "quorate decision open treasury pay --approve -k alice.key -k bob.key";
 const THREE_NODES: &str = "--nodes 3 --shards 1 --threads 1";
 const V1_BACKUP: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v2-backup/files.tar.xz");
@@ -213,13 +212,13 @@ fn a_backup_that_holds_an_archive_outlasts_a_second_loss_of_history() {
 #[test]
 fn neither_a_refill_nor_the_retention_keeps_a_backup_from_replacing_the_last() {
     let desk = treasury(THREE_NODES);
-    let show = format!("quorate decision show treasury {}", desk.id(SHORT_LIVED));
+    let show = format!("quorate decision show treasury {}", desk.id_with_life(PAY, 2));
     approve_many(&desk, 20, 131_072);
     desk.json(BACK_UP);
     refill(&desk, 2);
     desk.json(BACK_UP);
     desk.json("quorate fleet retention 1s -k net/fleet/operator.key");
-    let is_dropped = |_| desk.run(&format!("sleep 0.1; {SHORT_LIVED} -y; {show}")).0 == 6;
+    let is_dropped = |_| desk.run(&format!("sleep 0.1; {PAY} --life 2s -y; {show}")).0 == 6;
     assert!((0..1200).any(is_dropped), "the retention dropped nothing");
     desk.json(BACK_UP);
 }

@@ -32,10 +32,12 @@ fn on_small_disks(desk: &Desk, script: &str) {
 fn a_fleet_starts_again_beside_a_disk_that_is_full_to_the_last_byte() {
     // The foundings use up the last block of that node's ledgers, and any room that it has given back.
     let script = r#"
+        fill 2
+        while [ -e net/nodes/2/data/spare/4 ]; do sleep 0.1; done
         for name in $(seq 30); do fill 2; quorate committee found c$name alice.pub --threshold 1 -k alice.key -y --timeout 90s; done
         fill 2
         kill -9 $(cat net/nodes/*/node.pid)
-        sleep 1
+        quorate cluster stop --dir net 0 1 2 # This only waits until they are gone.
         fill 2
         quorate cluster start --dir net 0 1 2
         quorate fleet status --wait 120s
@@ -46,9 +48,17 @@ fn a_fleet_starts_again_beside_a_disk_that_is_full_to_the_last_byte() {
 
 #[test]
 fn disks_that_are_full_to_the_last_byte_free_themselves_under_a_retention() {
+    // On a starved machine an open can take longer than its life, and is then rightly refused.
     let script = r#"
         yes soon-to-expire | head -c 120000 > payload
-        for _ in $(seq 20); do quorate decision open treasury --file payload --life 3s -y --timeout 90s; done
+        for _ in $(seq 20); do
+            life=3
+            until quorate decision open treasury --file payload --life ${life}s -y --timeout 90s > said 2>&1; do
+                tail -n 3 said
+                grep -q 'too late: the time to submit' said
+                life=$((2 * life))
+            done
+        done
         for node in 0 1 2; do fill $node; done
         while grep -qr soon-to-expire net/nodes/*/data/log; do sleep 0.5; done
     "#;

@@ -451,11 +451,11 @@ fn a_state_file_without_a_memory_misses_nothing() {
 #[test]
 fn what_is_past_the_retention_fails_an_export_and_is_reported_by_a_watch() {
     let desk = treasury("--nodes 1 --shards 1 --retention 1s");
-    let pay = "quorate decision open treasury pay --life 2s --approve -k alice.key -k bob.key";
+    let pay = "quorate decision open treasury pay --approve -k alice.key -k bob.key";
     desk.ok("quorate watch treasury --state state.json --count 0");
-    let show = format!("quorate decision show treasury {} --json", desk.id(pay));
+    let show = format!("quorate decision show treasury {} --json", desk.id_with_life(pay, 2));
     let is_dropped = |_| {
-        desk.json(pay);
+        desk.id_with_life(pay, 2);
         desk.ok("sleep 0.2");
         desk.run(&show).1.contains("past_retention")
     };

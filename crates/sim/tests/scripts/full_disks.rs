@@ -361,6 +361,17 @@ fn disks_with_less_room_than_their_reserve_free_themselves() {
 }
 
 #[test]
+fn low_disks_free_what_has_expired_in_a_short_open_segment() {
+    let (mut script, nodes) = keeping(10_000);
+    script.add_history(nodes[0], 2);
+    nodes.into_iter().for_each(|node| script.set_room(node, 2 * MIB - 50_000));
+    script.world.sleep(1000);
+    assert!(!script.takes(nodes[0], 10));
+    script.world.sleep(40_000);
+    assert!(script.takes(nodes[0], 10), "what has expired lies in the open segment");
+}
+
+#[test]
 fn full_disks_free_themselves_though_one_has_no_room_for_its_refill() {
     let (mut script, [first, second, small]) = keeping(20_000);
     script.add_history(first, 150);

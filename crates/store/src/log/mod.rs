@@ -50,6 +50,8 @@ pub const FIRST_OWN_SEGMENT: u64 = 1 << 20;
 const NEARBY_SEGMENTS: u64 = 1 << 16;
 /// About what an entry adds to a seal.
 const SEAL_BYTES_PER_ENTRY: u64 = 16;
+/// A shorter tail is not worth sealing for its room.
+const LEAST_SPENT_BYTES: u64 = 64 << 10;
 /// A larger buffer is freed after its write, and so is any once the store is idle.
 const MAX_SPARE_BYTES: usize = 8 << 20;
 /// After this long without a write, an empty batch is added. Without the twin, recovery takes a bad last
@@ -135,6 +137,29 @@ impl Log {
     /// Ends the segment with the staged batch.
     pub fn roll_over(&mut self) {
         (self.must_write, self.must_roll_over) = (true, true);
+    }
+
+    /// Ends the segment if it holds an entry that is no longer kept, since only a sealed one can be deleted.
+    ///
+    /// A batch that does not fit holds up every trim. So this one goes alone, and only if there is room.
+    pub fn roll_over_if_spent(&mut self) -> Result<(), Error> {
+        if self.staged.offset < LEAST_SPENT_BYTES || self.staged() > self.durable {
+            return Ok(());
+        }
+        let kept = self.catalog.tail.iter().map(|(id, extent)| {
+            let trimmed = self.catalog.groups[id].first_index().saturating_sub(extent.first_index);
+            (extent.locations.len() as u64).saturating_sub(trimmed)
+        });
+        let appends = self.tail_appends as u64;
+        if kept.sum::<u64>() < appends {
+            // The next segment and its twin each begin with the head.
+            let heads = 2 * encode_head(self.staged.segment + 1, &self.catalog).len() as u64;
+            let needed = heads + appends * SEAL_BYTES_PER_ENTRY + LEAST_SPENT_BYTES;
+            if self.dir.disk.free_bytes()? >= 2 * needed {
+                self.roll_over();
+            }
+        }
+        Ok(())
     }
 
     /// Gives the next segment this number. It begins at once, unless the disk is short of room for a seal.

@@ -163,7 +163,7 @@ fn a_policy_is_not_given_what_has_expired_in_the_signers_queue() {
     open_many(&desk, 8);
     let _signer = Running::start(&desk, signer);
     until("it judges", || !desk.noted("judged").is_empty());
-    let brief = desk.id("quorate decision open treasury brief --life 5s");
+    let brief = desk.id_with_life("quorate decision open treasury brief", 5);
     desk.exits(8, &format!("quorate decision wait treasury {brief}"), "expired");
     let last = desk.id("quorate decision open treasury last");
     desk.write("gate", "");
