@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use quorate_crypto::PublicKey;
 use quorate_protocol::Name;
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 
 /// A queue for each credential. The next turn goes to the one that has been served least.
 #[derive(Default)]
@@ -91,6 +92,14 @@ impl<T> Line<T> {
         (*count, *last) = (*count + 1, *last + cost * sharers as u64);
         self.arrivals += 1;
         self.items.insert((*last, self.arrivals), (connection, key, item));
+    }
+
+    /// For an item that is dear. It counts as up to twice its cost, by a draw that no client can foresee.
+    /// Equal ones from many connections would otherwise share one time, and once the first had left,
+    /// even the cheapest newcomer would come after them all.
+    pub fn push_scattered(&mut self, connection: Connection, key: Signer, cost: u64, item: T) {
+        let draw = RandomState::new().hash_one(self.arrivals);
+        self.push(connection, key, cost + draw % (cost + 1), item);
     }
 
     pub fn pop_if(

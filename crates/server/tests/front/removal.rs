@@ -4,10 +4,10 @@ use crate::credentials::{gauge, stop_time, token, two_tenants};
 use crate::fixtures::*;
 use crate::mock::*;
 use bytes::Bytes;
-use quorate_crypto::{Hash, SecretKey};
+use quorate_crypto::{Algorithm, Hash, SecretKey};
 use quorate_protocol::*;
 use quorate_server::ServerLimits;
-use std::iter::repeat_n;
+use std::{iter::repeat_n, time::Duration};
 
 /// More than a burst of the rate for rotations.
 const FLOOD: usize = 2000;
@@ -90,6 +90,38 @@ async fn made_up_keys_share_the_turn_of_their_connection() {
 #[tokio::test]
 async fn a_node_that_is_full_of_held_votes_takes_one_from_another_connection() {
     alice_overtakes(ServerLimits { in_flight: 500, ..Default::default() }, by_made_up_keys()).await;
+}
+
+/// Her veto comes once the line has begun to serve them. Each would hold it up for 0.3 s.
+#[tokio::test]
+async fn a_veto_overtakes_a_round_of_dear_enactments_from_many_connections() {
+    const CONNECTIONS: usize = 30;
+    let node = two_tenants(ServerLimits::default()).await;
+    let keys = Vec::from_iter((0..200).map(|_| SecretKey::generate(Algorithm::P256)));
+    let padded = Approved::by(proposal(&genesis()), &keys);
+    let mut forged = padded.clone();
+    forged.approvals[199].signature = padded.approvals[0].signature.clone();
+    let both = [padded, forged].map(|it| encoded(&Request::Enact(it.into())));
+    let mut alice = node.exchange_as(&token("greedy")).await.unwrap();
+    let mut carol = Vec::new();
+    for _ in 0..CONNECTIONS {
+        carol.push(node.exchange_as(&token("greedy")).await.unwrap());
+    }
+    let ticking = stop_time();
+    for stream in &mut carol {
+        stream.send(0, both.clone());
+        while !stream.codes(1).await.contains_key(&1) {}
+    }
+    while node.mock.seen().len() < 2 {
+        tokio::time::advance(Duration::from_millis(1)).await;
+    }
+    let veto = vote_by(&key(2), Choice::Veto);
+    flood(&mut alice, [sent(&veto)].into_iter()).await;
+    ticking.abort();
+    tokio::time::resume();
+    while !alice.codes(1).await.contains_key(&0) {}
+    let place = node.mock.seen().iter().position(|it| *it == Request::Vote(veto.clone()));
+    assert!(place.unwrap() < CONNECTIONS / 3, "{place:?}");
 }
 
 #[tokio::test]
