@@ -9,7 +9,7 @@ But the line's time leaps to that of the last to leave, so the newcomer came aft
 
 **Fix.** That part of M60 is undone. Large enactments, large proposals and proofs are held to no rate, and a light enactment is priced at 10 ms at most.
 
-A truer time in the line would spare a small removal, but a large one would still wait for as much from each connection. It was not built.
+A truer time in the line would spare a small removal, but a large one would still wait for as much from each connection. It was not built, and the same cause came back as [M119](m119-true-padding-kept-out-a-veto.md).
 
 **Test.** `slow::a_removal_waits_for_none_of_its_thiefs_padded_enactments`.
 
