@@ -10,6 +10,8 @@ from ..record import Call
 from ..wire import Json
 from .history import History, Item
 
+IMPLYING_APPROVERS = 4
+
 
 @dataclass
 class _Revocation:
@@ -43,7 +45,10 @@ class Revocations:
             return True
         return any(
             each.backed < end
-            or any(each.item.first_sent < loss.end for loss in losses)
+            or (
+                any(each.item.first_sent < loss.end for loss in losses)
+                and self._may_seem_approved(live)
+            )
             or (each.item.first_sent < end and self._has_only_removed(live, each))
             for each in self._left_by(live)
         )
@@ -66,6 +71,23 @@ class Revocations:
             cause.received < start
             and not any(cause.sent < loss.end and loss.start < end for loss in losses)
             for cause in filter(None, causes)
+        )
+
+    def _may_seem_approved(self, live: Json) -> bool:
+        """Whether its reports may pass for a quorum's. After a rotation, any may have been one."""
+        if live["number"] > (live["config"].get("pardon") or {}).get("epoch", 1):
+            return True
+        items = [each.item for each in self._of[live["committee"]]]
+        backers = {item.body["proposer"] for item in items} | {
+            vote.request["voter"]
+            for item in items
+            for vote in item.votes
+            if vote.request["choice"] == "approve"
+        }
+        return len(backers) >= IMPLYING_APPROVERS or any(
+            proofs.has_old_quorum(epoch, backers, key)
+            for epoch in (live, *map(self._history.parent, items))
+            for key in backers
         )
 
     def _has_only_removed(self, live: Json, revocation: _Revocation) -> bool:

@@ -23,6 +23,9 @@ pub const MAX_PARDONED: usize = 1000;
 pub const MAX_REPORTS: usize = 64;
 /// How many of those may be of keys without a seat.
 pub const MAX_REPORTS_OF_STRANGERS: usize = 16;
+/// So many of a proposal's approvers, the first, imply what its proposer does. All those of a large
+/// committee would find no room for that.
+pub const IMPLYING_APPROVERS: usize = 4;
 /// Bytes of one decision's payload.
 pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
 /// Bytes of one decision's reference.

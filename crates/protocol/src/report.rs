@@ -5,6 +5,8 @@
 //! prove the next epoch: the same one, frozen. A thaw must then [settle](Epoch::settlement) each report.
 //! `journal/rules/reports.md` says why.
 
+mod hindsight;
+
 use crate::canonical::Canonical;
 use crate::{
     Config, Endorsement, Epoch, EpochError, EpochNumber, MAX_MEMBERS, MAX_PARDONED, Name, Nonce,

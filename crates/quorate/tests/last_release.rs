@@ -120,7 +120,7 @@ fn the_last_order_names_the_committees_that_it_will_hold_and_a_pardon_before_it_
         r#""$old" cluster up --dir lost --nodes 1 --shards 1
         trap '"$old" cluster down --dir lost' EXIT
         for who in a b g; do "$old" key generate $who.key; done
-        for name in spared reported restored; do
+        for name in spared stray reported restored; do
             "$old" committee found $name a.pub b.pub --threshold 1 --guardian g.pub -k g.key -k a.key -k b.key -y
         done
         "$old" fleet backup --out backup"#,
@@ -131,10 +131,11 @@ fn the_last_order_names_the_committees_that_it_will_hold_and_a_pardon_before_it_
     sh(
         "net",
         r#""$old" fleet close-proving -k lost/fleet/operator.key -y --timeout 60s
-        for name in spared reported; do
+        for name in spared stray reported; do
             "$old" rotation propose $name --pardon lost --approve -k a.key -k b.key -y
         done
-        "$old" rotation propose reported --revoke b.pub -k a.key -y
+        "$old" rotation propose stray --revoke b.pub --approve -k a.key -y
+        "$old" rotation propose reported --revoke b.pub -k g.key -y
         "$new" cluster down --dir net; "$new" cluster up --dir net"#,
     );
     let said = sh("net", r#""$new" fleet finish-upgrade -k lost/fleet/operator.key -y 2>&1"#);
@@ -143,7 +144,9 @@ fn the_last_order_names_the_committees_that_it_will_hold_and_a_pardon_before_it_
         "net",
         "timeout 120 sh -c 'until grep -q quorate/7 net/nodes/0/data/owner; do sleep 0.1; done'",
     );
-    for (name, is_held) in [("spared", false), ("reported", true), ("restored", true)] {
+    for (name, is_held) in
+        [("spared", false), ("stray", false), ("reported", true), ("restored", true)]
+    {
         let said = sh(
             "net",
             &format!(r#""$new" decision open {name} rent --approve -k a.key -y 2>&1 || true"#),

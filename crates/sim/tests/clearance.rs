@@ -1,5 +1,7 @@
 //! Promise S in the service: every answer that shows an approval says whether it may be acted on.
 
+#[path = "clearance/doubts.rs"]
+mod doubts;
 #[path = "clearance/payer.rs"]
 mod payer;
 #[path = "scripts/script.rs"]

@@ -8,6 +8,6 @@
 
 **Fix.** It spares a rotation that revokes any of those who approved. We did not count whether the rest are still a quorum. Whoever can pass that rotation can pardon the key afterwards anyway, which is what M32 leaves.
 
-**Cost.** Such a pardon ends a hold that its signers may not have seen begin.
+**Cost.** Such a pardon ends a hold that its signers may not have seen begin. A thief could bring that about, so the rest are [now counted](m118-a-stolen-guardian-spared-a-pardon.md).
 
 **Test.** `unfinished::but_not_a_pardon_that_revokes_its_accuser` saw the rotation barred without the fix.

@@ -11,6 +11,6 @@ To record every such key would need no `lost`, but a quorum could then add 1,000
 
 **Cost.** Members who revoke a hostile guardian must also pardon what he had approved to revoke.
 
-**Left.** If the shard is lost while such a revocation waits, the hold is for the reports that did find a place. Their pardon ends it, and nothing names the other key.
+**After a salvage.** If the shard was lost while such a revocation waited, the hold was only for the reports that had found a place, and ended with those. A salvage now reports `lost` too, if the reporters who are at their limits may be a quorum. That costs a needless pardon if they had named every key. `doubts::a_salvage_holds_for_the_keys_that_no_report_names_until_the_loss_is_pardoned` is in the simulator's `clearance` tests.
 
 **Tests.** The first two in the shard's [`unfinished.rs`](../../../crates/shard/tests/rules/unfinished.rs).

@@ -8,6 +8,6 @@
 
 **Fix.** They hold only under safeguards. A rotation that leaves a committee held and without safeguards first puts a flag into the ledger, and a salvage heeds that too. The flag has the form of a report, since the witnesses already index those by committee.
 
-**Left.** A committee that has safeguards, a stray report and no quorum of members or guardians is still stopped. The upgrade holds nothing for one that dropped its safeguards, or removed a reported key, before level 7.
+**Left.** A committee with safeguards was [still stopped](m111-an-upgrade-held-a-locked-committee-for-good.md). The upgrade holds nothing for one that dropped its safeguards, or removed a reported key, before level 7.
 
 **Test.** `without_safeguards_an_upgrade_or_a_salvage_holds_for_a_lone_report_only_once_its_key_is_removed`, in the simulator's `clearance.rs`.

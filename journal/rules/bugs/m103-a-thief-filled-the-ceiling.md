@@ -10,6 +10,9 @@
 
 **Cost.** A shard can pass its ceiling by 128 bytes a key. That is not set aside.
 
-**Still open.** A committee that already lists so many can be refused as before. It can still freeze, and revoke a seated key without replacing it, which takes no room.
+**A second case.** A committee that already listed so many was refused as before. The count now begins where a committee runs out of room, for rotations that revoke a seated key. The leader remembers that point until the committee finds room again. To store it would change the format, for a question that only leaders ask.
+So each replica that comes to lead, and each restart, can let a committee pass the ceiling by another 128 bytes a seat.
 
-**Tests.** `thieves::a_thief_who_founds_under_his_victims_credential_keeps_out_no_revocation`, and the next, which is expected to fail.
+**What no rule can give.** A committee that has replaced and revoked each of its seats while the ceiling stayed full is refused the next such rotation. The thief's own committees send the same requests, so each could otherwise grow to 1,000 marks. It can still replace that key without revoking it, or revoke it without replacing it, so the removal gets through.
+
+**Tests.** `thieves::a_thief_who_founds_under_his_victims_credential_keeps_out_no_revocation` and the two after it. The second of the three was expected to fail.

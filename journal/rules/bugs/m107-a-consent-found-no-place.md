@@ -13,6 +13,7 @@ The proposal and its approvals were taken. The passkey's consent was refused as 
 |---|---|
 | Leave a newcomer's assertion out of the place | Every hostile seat could hold 1,040 bytes more for each newcomer, beside a place of 1,700, and nothing is set aside for that |
 | Make each place that much larger | Far fewer committees would fit |
+| Count objections outside the place | It mends only the case that was found. The proposer's approvals of other removals take the same room, and must be taken |
 | Keep room for the longest assertion when the proposal is admitted | No plain key could propose a passkey in place, which most now can |
 
 **Test.** `shares::places::a_consent_that_is_too_large_for_its_place_is_taken_as_the_last_approval` failed before the fix. It runs with and without a time lock.

@@ -155,7 +155,7 @@ impl Committee {
         self.reports.awaited.iter().filter(is_left).map(|(key, _)| *key)
     }
 
-    /// Whether a revocation may be unfinished under `live`. After a loss or an upgrade, any report may hide one.
+    /// Whether a revocation may be unfinished under `live`. After a loss or an upgrade, reports may hide one.
     pub(super) fn may_be_revoking(&self, live: &Epoch, moment: &Moment) -> bool {
         let Reports { signed, implied, .. } = &self.reports;
         let is_left =
@@ -175,10 +175,33 @@ impl Committee {
         let mut all = self.reports.signed.iter().chain(&self.reports.implied);
         self.has_demoted(live, report)
             || is_in_doubt
-                && (live.safeguards.is_some()
+                && (self.may_seem_revoking(live, moment)
                     || std::iter::successors(self.parent_of(live), |it| self.parent_of(it))
-                        .any(|it| it.safeguards.is_some())
+                        .any(|it| self.may_seem_revoking(&it, moment))
                     || all.any(|it| self.has_demoted(live, it)))
+    }
+
+    /// Whether a loss or an upgrade under `epoch` may have found reports that pass for a quorum's.
+    fn may_seem_revoking(&self, epoch: &Epoch, moment: &Moment) -> bool {
+        let Some(safeguards) = &epoch.safeguards else { return false };
+        let Reports { signed, implied, awaited, .. } = &self.reports;
+        let mut reporters = BTreeMap::<Key, BTreeSet<Key>>::new();
+        let is_enough = |it: &Report| {
+            let by = reporters.entry(it.stolen).or_default();
+            by.insert(it.reporter);
+            let guardians = safeguards.guardians.iter().filter(|key| by.contains(key)).count();
+            by.len() >= IMPLYING_APPROVERS
+                || epoch.weight_where(|key| by.contains(&key)) >= epoch.rotation_threshold
+                || guardians as u32 >= safeguards.recovery_threshold.max(1)
+                || epoch.number > it.since && !(epoch.holds(it.stolen) && epoch.holds(it.reporter))
+        };
+        !moment.header.is_whole
+            || !awaited.is_empty()
+            || signed
+                .iter()
+                .chain(implied)
+                .filter(|it| !epoch.has_revoked(it.stolen))
+                .any(is_enough)
     }
 
     /// Whether it names the last pardon, or each pardon since has had its reporter revoked and left its key out.

@@ -96,3 +96,26 @@ fn a_lone_report_excuses_a_hold_only_once_its_key_is_removed() {
     story.rotate(5, &epoch(2, &[1, 2], 1, 2), &[1, 2]);
     shown(&story, story.now + 1, Some(Frozen)).passes();
 }
+
+#[test]
+fn after_a_loss_only_reports_that_may_be_a_quorums_excuse_a_hold() {
+    let lock = Safeguards {
+        rotation_delay: 100 * SECOND,
+        veto_threshold: 1,
+        guardians: Vec::new(),
+        recovery_threshold: 0,
+        recovery_delay: 0,
+    };
+    let first = Epoch { safeguards: Some(lock.into()), ..epoch(1, &[1, 2, THIEF], 1, 2) };
+    let next = Epoch { revoked: vec![THIEF], ..epoch(2, &[1, 2], 1, 2) };
+    let open = || Answer::Proposal {
+        next: next.hash,
+        outcome: Outcome::Open,
+        tally: None,
+        votes: Default::default(),
+    };
+    let mut story = approved_under(&first);
+    has_only(story.propose("", 5, 1, &next, open()).upset(Upset::Loss), Clear);
+    story.propose("", 7, 2, &next, open()).upset(Upset::Loss);
+    shown(&story, story.now + 1, Some(Frozen)).passes();
+}

@@ -72,7 +72,7 @@ impl ShardState {
         let is_folded = waits && self.saved.has_v7_entry;
         let serial = earlier.unwrap_or_else(|| self.open_proposal(slot, proposal, true, is_folded));
         let state = self.proposal_mut(serial);
-        let was_revoking = state.waits_to_revoke();
+        let accusers = state.accusers();
         let before = state.bytes();
         state.votes.count_checked(Succession::of(&state.parent, &body), &approvals);
         self.charge_change(serial, before);
@@ -85,6 +85,6 @@ impl ShardState {
         for by in backers {
             self.imply(slot, by, &suspects);
         }
-        self.witness_if_revoking(serial, was_revoking);
+        self.witness_if_revoking(serial, accusers);
     }
 }

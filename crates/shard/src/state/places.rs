@@ -11,13 +11,16 @@ use super::usage::VOTE_BYTES;
 use super::{ProposalState, Serial, ShardState, Slot};
 use quorate_crypto::{PublicKey, Signature};
 use quorate_protocol::{Choice, Proposal, Refusal, Signed, Succession, Vote};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// It holds a removal and a few votes, or a dozen votes.
 const PLACE_BYTES: u64 = 1700;
 /// Of those, rejections and vetoes. A signer that rejects all it sees can then still propose and approve.
 const MOST_OBJECTIONS: u64 = 2;
-/// The archive has each whole. So a checkpoint takes only so many with one parent, and the rest wait.
-pub(super) const ARCHIVED_AT_ONCE: usize = 8;
+/// The archive has each whole. So a checkpoint takes so many with one parent, and then others whose
+/// parents come to this [size](quorate_protocol::Epoch::size) in all. The rest wait, and keep their places.
+const ARCHIVED_AT_ONCE: usize = 8;
+const FURTHER_SIZE_ARCHIVED: usize = 32_000;
 
 const WAY_OUT: &str = "sign it alone and not in a batch, wait for that key's other proposals to end, send this as the last approval that the proposal needs, or send the proposal with all its approvals";
 
@@ -49,6 +52,27 @@ impl ProposalState {
 }
 
 impl ShardState {
+    /// Those of `ended` that this checkpoint has no room for. Parents take turns, by the size that each has had.
+    pub(super) fn left_for_later(&self, ended: &[Serial]) -> BTreeSet<Serial> {
+        let (mut counts, mut further) = (BTreeMap::new(), Vec::new());
+        for (serial, it) in ended.iter().map(|serial| (*serial, &self.saved.proposals[serial])) {
+            if it.is_in_place() {
+                let count = *counts.entry(it.parent.hash()).and_modify(|it| *it += 1).or_insert(1);
+                if count > ARCHIVED_AT_ONCE {
+                    let size = it.parent.size();
+                    further.push(((count - ARCHIVED_AT_ONCE) * size, serial, size));
+                }
+            }
+        }
+        further.sort_unstable();
+        let mut taken = 0;
+        let fits = |(_, _, size): &(_, _, usize)| {
+            taken += size;
+            taken <= FURTHER_SIZE_ARCHIVED
+        };
+        further.into_iter().skip_while(fits).map(|(_, serial, _)| serial).collect()
+    }
+
     fn in_place(&self, slot: Slot) -> impl Iterator<Item = &ProposalState> {
         let serials = self.totals.in_place.range((slot, Serial(0))..=(slot, Serial(u64::MAX)));
         let resident = serials.filter_map(|(_, serial)| self.saved.proposals.get(serial));

@@ -323,8 +323,8 @@ fn whatever_a_thief_sends_the_others_revoke_him_and_thaw_and_nothing_of_his_is_c
     }
 }
 
-/// The others replace and revoke `m`, once he has filled the ceiling. They had revoked `earlier` before.
-fn revoke_at_the_ceiling(earlier: &str) -> Result<Outcome, Refusal> {
+/// The thief `m` has filled the ceiling. His victims had revoked `earlier` before.
+fn at_the_ceiling(earlier: &str) -> Shard {
     let mut shard = Shard::new("ab", 2);
     shard.state.set_room(Room { witnessed_bytes: 64 << 10, ..Room::default() });
     let name = |number: usize| format!("acme-{number}").parse().unwrap();
@@ -346,6 +346,12 @@ fn revoke_at_the_ceiling(earlier: &str) -> Result<Outcome, Refusal> {
         }
     }
     shard.name = name(0);
+    shard
+}
+
+/// The others replace and revoke him.
+fn revoke_at_the_ceiling(earlier: &str) -> Result<Outcome, Refusal> {
+    let mut shard = at_the_ceiling(earlier);
     let (whole, _) = approved(&mut shard, "abc", revoking("m", config("abc", 1)));
     enact(&mut shard, &whole)
 }
@@ -356,7 +362,6 @@ fn a_thief_who_founds_under_his_victims_credential_keeps_out_no_revocation() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M103: ")]
 fn nor_in_a_committee_that_has_revoked_as_many_keys_as_it_has() {
     let answer = revoke_at_the_ceiling("xyz");
     assert!(
@@ -364,4 +369,16 @@ fn nor_in_a_committee_that_has_revoked_as_many_keys_as_it_has() {
         "open bug M103: it finds no room"
     );
     assert_eq!(answer, Ok(Outcome::Executed));
+}
+
+#[test]
+fn at_the_ceiling_a_committee_can_replace_and_revoke_each_seat_once_and_then_still_revoke() {
+    let mut shard = at_the_ceiling("xyz");
+    for (stolen, seated) in [("m", "abc"), ("c", "abd"), ("d", "abe")] {
+        let item = shard.propose('a', revoking(stolen, config(seated, 1))).unwrap();
+        assert_eq!(shard.approve(&item, seated), Outcome::Executed);
+    }
+    let refusal = shard.propose('a', revoking("e", config("abf", 1))).unwrap_err();
+    assert!(refusal.to_string().contains("committee_bytes"), "{refusal}");
+    shard.rotate(revoking("e", config("ab", 1)));
 }

@@ -101,6 +101,53 @@ fn but_not_a_pardon_that_revokes_its_accuser() {
 }
 
 #[test]
+fn unless_the_others_who_approved_are_a_quorum() {
+    for (approvers, expected) in
+        [("gt", Outcome::Open), ("gth", Outcome::Barred), ("ght", Outcome::Barred)]
+    {
+        for is_enacted in [false, true] {
+            let (mut shard, answer) = (guarded_by_three(), revoking("t", config("abc", 2)));
+            report(&mut shard, "ght", 'k');
+            let waiting = pardon(&mut shard, suspects("k"), answer).unwrap();
+            assert_eq!(shard.approve(&waiting, "ab"), Outcome::Open);
+            let (by, next) = ([approvers, "ab"].concat(), frozen(revoking("k", config("abc", 2))));
+            if is_enacted {
+                let (whole, _) = approved(&mut shard, &by, next);
+                enact(&mut shard, &whole).unwrap();
+            } else {
+                let recovery = shard.propose('g', next).unwrap();
+                shard.approve(&recovery, &by);
+            }
+            assert_eq!(shard.outcome(&waiting), expected, "{approvers} {is_enacted}");
+        }
+    }
+}
+
+#[test]
+fn a_further_approval_bars_no_pardon_that_came_after_the_quorum() {
+    let mut shard = guarded_by_three();
+    report(&mut shard, "ght", 'k');
+    let recovery = shard.propose('g', revoking("k", config("abc", 2))).unwrap();
+    shard.approve(&recovery, "gh");
+    let answer = pardon(&mut shard, suspects("k"), config("abc", 2)).unwrap();
+    shard.approve(&recovery, "t");
+    assert_eq!(shard.outcome(&answer), Outcome::Open);
+}
+
+/// Two of `g`, `h` and `t` can recover it, and its members have a time lock. Two of those have reported `k`.
+fn guarded_by_three() -> Shard {
+    let guardian =
+        |who: char| Guardian { name: who.to_string().parse().unwrap(), key: public(who) };
+    let guardians = "ght".chars().map(guardian).collect();
+    let recovery = Some(RecoveryQuorum { guardians, threshold: 2, delay_ms: DELAY_MS });
+    let safeguards = Some(Safeguards { rotation_delay_ms: DELAY_MS, veto_threshold: 2, recovery });
+    let mut shard =
+        Shard::with(Limits::default(), Config { safeguards, ..frozen(config("abc", 2)) });
+    report(&mut shard, "ab", 'k');
+    shard
+}
+
+#[test]
 #[should_panic(expected = "open bug M32: ")]
 fn a_thief_who_has_the_rotation_quorum_cannot_pardon_himself() {
     let mut shard = with_a_recovery_to(revoking("ab", config("cde", 2)));

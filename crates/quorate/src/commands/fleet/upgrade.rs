@@ -42,10 +42,7 @@ async fn warning_of_holds(session: &Session) -> Result<String> {
     let epochs = Vec::from_iter(found.epochs.iter().filter(|it| it.committee() != Name::fleet()));
     let read = |epoch: &&Arc<Epoch>| client.reports(epoch.committee());
     let reports = session.each(Task::CheckingCommittees, &epochs, read).await;
-    let reported = reports
-        .iter()
-        .flatten()
-        .filter(|it| !it.keys.is_empty() && it.epoch.config().safeguards.is_some());
+    let reported = reports.iter().flatten().filter(|it| it.epoch.may_have_been_revoking(&it.keys));
     let is_restored = cluster.restore.or(cluster.orders_for).is_some();
     let may_owe_pardon = |epoch: &Epoch| {
         is_restored

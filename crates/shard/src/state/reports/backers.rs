@@ -5,11 +5,7 @@
 
 use crate::state::ShardState;
 use quorate_crypto::PublicKey;
-use quorate_protocol::{Epoch, Link, Suspect};
-
-/// So many of a proposal's approvers, the first, imply what its proposer does. All those of a large
-/// committee would find no room for that.
-const IMPLYING_APPROVERS: usize = 4;
+use quorate_protocol::{Epoch, IMPLYING_APPROVERS, Link, Suspect};
 
 /// Which approvers count.
 #[derive(Clone, Copy, PartialEq)]

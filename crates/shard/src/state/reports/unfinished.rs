@@ -8,16 +8,25 @@
 //! To remove a reported key and not to mark it leaves its revocation unfinished too.
 
 use super::docket::Docket;
+use crate::state::folded::Next;
 use crate::state::{ProposalState, Serial, ShardState, Slot};
 use quorate_protocol::ledger::{Filing, Record};
 use quorate_protocol::reply::{Outcome, Revocation};
-use quorate_protocol::{Epoch, Member, Name, Suspect};
+use quorate_protocol::{Epoch, Member, Name, Suspect, Weight};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The keys whose revocation was cut short, or may have been. Each is in its committee's docket, and no set is empty.
 pub(in crate::state) type CutShort = BTreeMap<Name, BTreeSet<Suspect>>;
 
+/// How many have approved a proposal that waits to revoke. Any other has none.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(in crate::state) struct Accusers(usize);
+
 impl ProposalState {
+    pub(in crate::state) fn accusers(&self) -> Accusers {
+        Accusers(if self.waits_to_revoke() { self.votes.approvers().count() } else { 0 })
+    }
+
     /// The old epoch's quorum is enough, since the new members may be slow to agree.
     pub(in crate::state) fn waits_to_revoke(&self) -> bool {
         let tally = self.votes.tally;
@@ -90,28 +99,44 @@ impl ShardState {
     ///
     /// Those reports need not be new. Without this: four approve, the shard's disks are copied, a fifth
     /// completes the quorum, and the copies are put back. That looks like a power cut, and nothing is held.
-    pub(in crate::state) fn witness_if_revoking(&mut self, serial: Serial, was_revoking: bool) {
+    pub(in crate::state) fn witness_if_revoking(&mut self, serial: Serial, before: Accusers) {
         let proposal = &self.saved.proposals[&serial];
-        if self.saved.has_v7_entry && !was_revoking && proposal.waits_to_revoke() {
-            let own = proposal.next().hash();
+        if !self.saved.has_v7_entry || proposal.accusers() <= before {
+            return;
+        }
+        if before == Accusers(0) {
             let (slot, any) =
                 (proposal.slot, self.docket(proposal.parent.committee()).all().next());
             any.into_iter().for_each(|(by, key)| self.record_report(slot, by, key, None));
-            // A pardon that is under way was signed without this quorum in sight.
-            let proposal = &self.saved.proposals[&serial];
-            let accused = proposal.suspects();
-            let accusers = proposal.votes.approvers().filter(|it| proposal.parent.holds(it));
-            let accusers = Vec::from_iter(accusers.copied());
-            self.bar(slot, |next| {
-                let spares = |it| {
-                    next.pardoned().is_some_and(|keys| keys.contains(it))
-                        && !next.revocations().covers(it)
-                };
-                accused.iter().filter(|it| it.key().is_some()).any(spares) && next.hash() != own
-                    // Or a thief could bar each rotation that revokes him.
-                    && !accusers.iter().any(|it| next.has_revoked(it))
-            });
         }
+        self.bar_pardons(serial, before);
+    }
+
+    /// A pardon that is under way was signed without this quorum in sight. Those whom it revokes do not
+    /// count, or a thief could bar each rotation that revokes him.
+    fn bar_pardons(&mut self, serial: Serial, Accusers(before): Accusers) {
+        let proposal = self.saved.proposals[&serial].clone();
+        let parent = &proposal.parent;
+        let weight_of = |key| match proposal.is_recovery() {
+            true => parent.guardian(key).is_some().into(),
+            false => parent.weight_of(key),
+        };
+        let has_new_quorum = |next: &Next| {
+            let are_enough = |count| {
+                let first = proposal.votes.approvers().take(count);
+                let sound = first.filter(|key| !next.has_revoked(parent, key));
+                sound.map(weight_of).sum::<Weight>() >= proposal.votes.tally.old_needed
+            };
+            next.must_settle(parent) && are_enough(usize::MAX) && !are_enough(before)
+        };
+        self.bar_among(proposal.slot, has_new_quorum, |next| {
+            let spares = |it: Suspect| {
+                next.pardoned().is_some_and(|keys| keys.contains(&it))
+                    && !next.revocations().covers(&it)
+            };
+            proposal.suspects().into_iter().filter(|it| it.key().is_some()).any(spares)
+                && next.hash() != proposal.next().hash()
+        });
     }
 
     /// Must follow the settling of reports by `live`.
@@ -119,10 +144,10 @@ impl ShardState {
         self.hold_while_reported(live.committee(), demoted(parent, live).collect());
     }
 
-    /// Must come before `next` enters the ledger. If it has no safeguards, nothing else would tell a salvage of its hold.
+    /// Must come before `next` enters the ledger. A salvage cannot tell who was a quorum before it.
     pub(super) fn flag_if_held(&mut self, slot: Slot, next: &Epoch, parent: &Epoch) {
         let docket = self.docket(next.committee());
-        if !self.saved.has_v7_entry || next.config().safeguards.is_some() || docket.len() == 0 {
+        if !self.saved.has_v7_entry || docket.len() == 0 {
             return;
         }
         let (mut held, settlement) = (self.held_past(slot, next), next.settlement());
@@ -136,16 +161,30 @@ impl ShardState {
     /// After a salvage, and as level 7 begins. Neither the ledger nor an earlier checkpoint shows whether
     /// a revocation came to wait, and a signed report hides the one that its reporter's approval has implied.
     ///
-    /// A committee that has no safeguards and is not `flagged` is spared, or one key's report could stop it.
+    /// A committee that is not `flagged` is spared unless its reports may be a quorum's, or one key could stop it.
     pub(in crate::state) fn doubt_revocations(&mut self, flagged: &BTreeSet<Name>) {
         if self.saved.has_v7_entry {
             let may_be_held = |name: &Name| {
                 flagged.contains(name)
-                    || self.live_epoch(*name).is_some_and(|it| it.config().safeguards.is_some())
+                    || self
+                        .live_epoch(*name)
+                        .is_some_and(|it| it.may_have_been_revoking(&self.docket(*name).view(it)))
             };
             let dockets = self.saved.v6.reporting.dockets.iter().filter(|it| may_be_held(it.0));
             let keys = |docket: &Docket| docket.standing().map(|it| it.key).collect();
             self.saved.v7.cut_short = dockets.map(|(name, docket)| (*name, keys(docket))).collect();
+        }
+    }
+
+    /// What [`Self::note_if_cut_short`] would have reported, had a salvage not dropped the proposal.
+    pub(super) fn report_unnamed_keys(&mut self, slot: Slot) {
+        let live = self.live_in(slot);
+        let docket = self.docket(live.committee());
+        if self.saved.has_v7_entry
+            && !docket.names(&Suspect::LOST)
+            && let Some(by) = live.may_have_revoked_unnamed(&docket.view(live))
+        {
+            self.record_report(slot, by, Suspect::LOST, None);
         }
     }
 

@@ -38,8 +38,10 @@ impl ShardState {
         self.check_set_aside_for_growth(grown.slot, &next)?;
         match grown.growth() {
             0 => Ok(()),
-            _ if super::adds_only_first_marks(&grown.parent, &next) => Ok(()),
-            more => self.check_ceiling(grown.slot, more),
+            _ if super::adds_only_spare_marks(&grown.parent, &next, 0) => Ok(()),
+            more => self.check_ceiling(grown.slot, more).or_else(|refusal| {
+                self.has_spare_marks_for(grown.slot, &next).then_some(()).ok_or(refusal)
+            }),
         }
     }
 

@@ -212,3 +212,42 @@ fn so_is_one_that_comes_before_the_approvals() {
         panic!("open bug M107: {refusal}");
     }
 }
+
+/// Each hostile seat and then an honest member make a proposal, and a rival executes. A checkpoint later she makes her next.
+fn second_removal(seats: usize, hostile: usize) -> Result<Reply, Refusal> {
+    let mut shard = full(config("a", 1));
+    shard.state.set_room(Room::default());
+    let (keys, first) = found_large(&mut shard, seats as _);
+    fill(&mut shard);
+    let oust = |shard: &mut Shard, by: usize| {
+        let (live, proposer) = (shard.live(), keys[by].public_key());
+        let mut next = live.config().clone();
+        next.members.retain(|it| it.key != keys[live.number() as usize].public_key());
+        let next = live.successor(next).unwrap().into();
+        let proposal = Proposal { next, proposer, terms: shard.terms() };
+        (proposal.id(), shard.run(Request::Propose(proposal.sign(&keys[by]).into())))
+    };
+    (0..hostile).chain([seats - 1]).for_each(|by| _ = oust(&mut shard, by).1.unwrap());
+    let (removal, _) = oust(&mut shard, seats - 2);
+    for by in keys.iter().rev().take(first.config().rotation_threshold as usize) {
+        let vote = Vote::sign(Subject::Proposal, &first, removal, Choice::Approve, by);
+        shard.run(Request::Vote(vote)).unwrap();
+    }
+    assert_eq!(shard.live().members().len(), seats - 1);
+    fill(&mut shard);
+    oust(&mut shard, seats - 1).1
+}
+
+#[test]
+fn one_checkpoint_frees_a_place_however_many_of_a_hundred_seats_are_hostile() {
+    second_removal(100, 45).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "open bug M110: ")]
+fn so_it_does_among_a_thousand() {
+    if let Err(refusal) = second_removal(1000, 45) {
+        assert!(refusal.to_string().contains("proposal_bytes"), "{refusal}");
+        panic!("open bug M110: {refusal}");
+    }
+}

@@ -1,0 +1,69 @@
+//! What a committee's reports alone tell of the revocations that it has approved.
+//!
+//! An upgrade and a salvage find only those reports. To hold for each would let one key stop a committee
+//! that can no longer rotate, since only a rotation ends a hold.
+
+use crate::{
+    Epoch, IMPLYING_APPROVERS, MAX_REPORTS, MAX_REPORTS_OF_STRANGERS, ReportedKey, Suspect, Weight,
+};
+use quorate_crypto::PublicKey;
+use std::collections::{BTreeMap, BTreeSet};
+
+impl ReportedKey {
+    fn reporters(&self) -> impl Iterator<Item = &PublicKey> {
+        self.by.iter().chain(&self.implied_by)
+    }
+
+    fn is_stranger_to(&self, live: &Epoch) -> bool {
+        !self.key.key().is_some_and(|key| live.holds(key))
+    }
+}
+
+impl Epoch {
+    /// Whether it has safeguards, and these reports may be all that is left of an
+    /// [unfinished](crate::reply::Revocation::Unfinished) revocation.
+    pub fn may_have_been_revoking(&self, reported: &[ReportedKey]) -> bool {
+        // A key without a seat may then have had one, of any weight.
+        let has_rotated = self.number() > self.reports_since();
+        let full = self.full_reporters(reported);
+        let is_in_doubt = |it: &ReportedKey| {
+            self.may_stand_for_a_quorum(&it.reporters().chain(full.iter().copied()).collect())
+                || it.reporters().any(|by| {
+                    it.key == Suspect::LOST
+                        || has_rotated && (it.is_stranger_to(self) || !self.holds(by))
+                })
+        };
+        self.config().safeguards.is_some() && reported.iter().any(is_in_doubt)
+    }
+
+    /// One of its signers, if a quorum may have approved a revocation that had to wait, and had no place
+    /// left to report one of its keys.
+    pub fn may_have_revoked_unnamed(&self, reported: &[ReportedKey]) -> Option<PublicKey> {
+        self.config().safeguards.as_ref()?;
+        let full = self.full_reporters(reported);
+        full.first().filter(|_| self.may_stand_for_a_quorum(&full)).map(|it| **it)
+    }
+
+    /// Those who may have backed a revocation without a trace. A signed report may have replaced an implied one.
+    fn full_reporters<'a>(&self, reported: &'a [ReportedKey]) -> BTreeSet<&'a PublicKey> {
+        let mut counts = BTreeMap::<_, (usize, usize)>::new();
+        for it in reported {
+            let stranger = usize::from(it.is_stranger_to(self));
+            for by in it.reporters() {
+                let (all, strangers) = counts.entry(by).or_default();
+                (*all, *strangers) = (*all + 1, *strangers + stranger);
+            }
+        }
+        counts.retain(|_, it| it.0 >= MAX_REPORTS || it.1 >= MAX_REPORTS_OF_STRANGERS);
+        counts.into_keys().collect()
+    }
+
+    /// Whether `backers` are a quorum of members or of guardians, or may be the first approvers of one.
+    fn may_stand_for_a_quorum(&self, backers: &BTreeSet<&PublicKey>) -> bool {
+        let weight: Weight = backers.iter().map(|key| self.weight_of(key)).sum();
+        let guardians = backers.iter().filter(|key| self.guardian(key).is_some()).count();
+        backers.len() >= IMPLYING_APPROVERS
+            || weight >= self.config().rotation_threshold
+            || self.config().recovery().is_some_and(|it| guardians as Weight >= it.threshold)
+    }
+}
