@@ -1,8 +1,13 @@
 """A decision with a reference opens once, however often it is signed."""
 
+import contextlib
+import signal
+import subprocess
+import sys
+
 import pytest
 
-from quorate import NotFound, ReferenceTaken, Unknown
+from quorate import NotFound, QuorateError, ReferenceTaken, Unknown
 
 
 @pytest.mark.parametrize("reference", ["w-17", "Zoë's rent / 2027?#%41", ".."])
@@ -47,19 +52,29 @@ def test_a_server_cannot_pass_off_another_decision(proxy, proxied, committee, al
         proxied.open(b"pay 400", alice, reference="w-17")
 
 
+KILLED_AS_IT_OPENS = """
+import os, signal, sys
+from quorate import Client, PrivateKey
+
+client = Client(sys.argv[1])
+committee, post = client.committee(sys.argv[2], genesis=sys.argv[3]), client.transport.post
+client.transport.post = lambda *a, **k: (post(*a, **k), os.kill(os.getpid(), signal.SIGKILL))
+committee.open(b"rent", PrivateKey.load("alice.key"))
+"""
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug P1: it is made twice")
-def test_an_open_with_no_reference_repeats_none_of_another_process(cli, committee, alice):
+def test_an_open_with_no_reference_repeats_none_of_a_killed_process(cli, committee, alice):
     alice.save(cli.directory / "alice.key")
-    first = cli.json("decision", "open", committee.name, "rent", "-k", "alice.key", "-y")["id"]
-    committee.open_many([b"rent"], alice)
-    listed = cli.json("decision", "list", committee.name)["decisions"]
-    assert [it["id"] for it in listed] == [first]
+    job = [sys.executable, "-c", KILLED_AS_IT_OPENS, cli.cluster, committee.name, committee.genesis]
+    killed = subprocess.run(job, cwd=cli.directory, env=cli.environment(), timeout=180)
 
+    def listed():
+        return [it["id"] for it in cli.json("decision", "list", committee.name)["decisions"]]
 
-def test_no_flood_lengthens_the_look_for_an_equal_open(proxy, proxied, committee, alice, bob):
-    committee.open_many([b"flood"] * 3000, bob, references=[str(it) for it in range(3000)])
-    paths = []
-    proxy.alter = lambda path, answer: paths.append(path) or answer
-    for payload in b"rent", b"wages", b"tax":
-        proxied.open(payload, alice)
-    assert sum("/history" in it or "/pending" in it for it in paths) <= 2
+    first = listed()
+    if (killed.returncode, len(first)) != (-signal.SIGKILL, 1):
+        pytest.fail("the job was not killed just after its open")
+    with contextlib.suppress(QuorateError):
+        committee.open(b"rent", alice)
+    assert listed() == first

@@ -22,6 +22,8 @@ export interface InboxBatch {
   unrecognized: string[];
   /** Pinned names whose items are left out, since the service has them with another genesis. */
   strangers: string[];
+  /** Committees whose items are left out, since they do not verify against their pins. */
+  contradicted: [committee: string, why: string][];
 }
 
 /** As `crates/client-core/src/watch/outages.rs` has them. */
@@ -32,6 +34,7 @@ interface Heard {
   caught_up: boolean;
   unrecognized: string[];
   strangers: string[];
+  contradicted: InboxBatch["contradicted"];
   sign: Sign;
 }
 

@@ -199,6 +199,52 @@ test("a stranger's first epoch is read once, however often he is heard of", asyn
   assert.equal(reads, 1);
 });
 
+/** His founding has no valid signature here, so a stream that verified it would throw. */
+test("a stream spends no time on a stranger's signatures, but needs a node's word for him", async (t) => {
+  const { script, committee: ours, client } = await proxied(t);
+  const theirs = await foundOn(direct);
+  const forging = (part) => async (send) => {
+    const chain = await send();
+    const forged = JSON.stringify(chain[part]).replaceAll(/\w{128}/g, "0".repeat(128));
+    assert.notEqual(forged, JSON.stringify(chain[part]));
+    return { ...chain, [part]: JSON.parse(forged) };
+  };
+  const pinned = { [theirs.name]: "1".repeat(64), [ours.name]: ours.genesis };
+  await approved(theirs, "first", alice, bob);
+  const hear = async () => {
+    for await (const { strangers } of await client.feed({ pinned, committee: theirs.name })) {
+      if (strangers.length > 0) return strangers;
+    }
+  };
+  script(`/${theirs.name}/chain`, forging("links"));
+  assert.deepEqual(await hear(), [theirs.name]);
+  script(`/${theirs.name}/chain`, forging("receipt"));
+  await assert.rejects(hear(), /receipt/);
+});
+
+test("a committee that contradicts its pin keeps no other's items out of an inbox", async () => {
+  for (const isPastPin of [false, true]) {
+    const [doubted, vault] = [await foundOn(direct), await foundOn(direct)];
+    // A rollback has taken this epoch.
+    const epoch = successor(doubted.epoch, { threshold: 3 });
+    const pin = new doubted.constructor(direct, direct.session.now("trusting", { epoch }));
+    for (let rivals = isPastPin ? 2 : 1; rivals > 0; rivals--) {
+      await doubted.enact(successor(doubted.epoch, {}), [alice, bob]);
+      await doubted.refresh();
+    }
+    await doubted.propose(successor(doubted.epoch, {}), alice);
+    if (isPastPin) await doubted.open({ payload: "doubted" }, alice);
+    const { id } = await vault.open({ payload: "due" }, alice);
+    const [ids, names] = [new Set(), new Set()];
+    for await (const batch of direct.inbox([bob.publicKey], { pinned: [pin, vault] })) {
+      for (const item of batch.items) ids.add(item.id);
+      for (const [name] of batch.contradicted) names.add(name);
+      if (batch.caughtUp) break;
+    }
+    assert.deepEqual([[...ids], [...names]], [[id], [doubted.name]]);
+  }
+});
+
 test("an owed approval of a lost committee is a gap, and stops no other", async (t) => {
   const { script, committee: late, client } = await proxied(t);
   const vault = await foundOn(direct);

@@ -210,6 +210,19 @@ test("no flood in one committee pushes another's items off the list", async (t) 
   assert.equal(await dana.page.getByText("Decision w-17").count(), 1);
 });
 
+test("nor does one member's flood hide the items of the others in his committee", async (t) => {
+  const committee = await foundOn(client);
+  const dana = await seated(t, [committee]);
+  const change = successor(await committee.refresh(), { threshold: 3 });
+  for (let count = 0; count < 200; count++) await committee.propose(change, alice);
+  const { id } = await committee.propose(change, bob);
+  await committee.open({ payload: "pay", reference: "w-17" }, bob);
+  await dana.tap("Waiting");
+  await dana.see("202 items.");
+  assert.equal(await dana.page.getByText("Decision w-17").count(), 1);
+  assert.equal(await dana.page.locator(`a[href$="${id}"]`).count(), 1);
+});
+
 /** One private key, as a plain signer and as a passkey. */
 function twins() {
   const { privateKey: key, publicKey } = generateKeyPairSync("ec", { namedCurve: "P-256" });

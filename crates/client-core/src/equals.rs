@@ -24,6 +24,8 @@ const FETCHING_MS: Millis = 2000;
 const MOST_COMPARED: usize = 256;
 /// A history this short takes one read.
 const SHORT_HISTORY: u32 = 32;
+/// A page of the history also ends at some thousands of votes. Past so many, none is asked for after [`FETCHING_MS`].
+const FIRST_PAGES: usize = 4;
 /// A list names an opener as its epoch does, so each epoch takes a read.
 const MOST_EPOCHS: usize = 8;
 const FETCHES_AT_ONCE: usize = 8;
@@ -70,7 +72,7 @@ pub async fn barred(
     reported: &BTreeSet<Hash>,
 ) -> Result<BTreeMap<Question, Equal>, Error> {
     let (mut latest, mut names) = (Vec::new(), BTreeMap::new());
-    for view in recent(lists, committee).await?.into_iter().rev() {
+    for view in recent(lists, service, committee).await?.into_iter().rev() {
         let DecisionView { id, opener, tally: Tally { epoch, outcome, .. }, .. } = view;
         let is_void = matches!(outcome, Outcome::Rejected | Outcome::Withdrawn | Outcome::Expired);
         if is_void || view.reference.is_some() || reported.contains(&id.hash()) {
@@ -98,25 +100,37 @@ pub async fn barred(
     found.filter(|it| std::future::ready(!it.as_ref().is_err_and(is_gone))).try_collect().await
 }
 
-/// The decisions that are open or recent, oldest first. None, if the committee is too busy.
-async fn recent(source: &impl Source, committee: Name) -> Result<Vec<DecisionView>, Error> {
+/// The decisions that are open or recent, oldest first. Of a busy committee it has only the first of each kind.
+async fn recent(
+    source: &impl Source,
+    service: &impl Service,
+    committee: Name,
+) -> Result<Vec<DecisionView>, Error> {
     let (lists, now) = (Reads(source.clone()), Moment::now());
     let oldest = lists.history(committee, None, SHORT_HISTORY).await?;
     let since_ms = oldest.dating.map_or(now.wall_ms, |it| it.now_ms).saturating_sub(RECENT_MS);
     let mut views = oldest.decisions;
     if oldest.next.is_some() {
-        let start = Id::from_parts(Hash::ZERO, since_ms << 16);
-        let recent = lists.history(committee, Some(start), MAX_PAGE).await?;
-        if recent.next.is_some() {
-            return Ok(Vec::new());
+        let until_ms = service.now().uptime_ms + FETCHING_MS;
+        let mut after = Some(Id::from_parts(Hash::ZERO, since_ms << 16));
+        let (mut recent, mut left, mut pages) = (Vec::new(), MAX_PAGE, 0);
+        while after.is_some()
+            && left > 0
+            && (pages < FIRST_PAGES || service.now().uptime_ms < until_ms)
+        {
+            let page = lists.history(committee, after, left).await?;
+            left = left.saturating_sub((page.decisions.len() + page.proposals.len()) as u32);
+            (after, pages) = (page.next, pages + 1);
+            recent.extend(page.decisions);
         }
         let topic = Topic::Committee(committee);
         let pending = Request::Pending { topic, after: None, limit: MOST_COMPARED as u32 };
         let Reply::Items(open) = source.read(pending).await? else {
             return Err(crate::error::invalid("the reply is of the wrong kind"));
         };
-        let older = open.decisions.into_iter().filter(|it| it.id.stamp() < start.stamp());
-        views = older.chain(recent.decisions).collect();
+        let by_id = |it: DecisionView| ((it.id.stamp(), it.id.hash()), it);
+        let all = BTreeMap::from_iter(recent.into_iter().chain(open.decisions).map(by_id));
+        views = all.into_values().collect();
     }
     views.retain(|it| it.tally.outcome == Outcome::Open || it.opened_ms > since_ms);
     Ok(views)

@@ -115,7 +115,7 @@ impl<'a, H: Host> Prover<'a, H> {
     fn is_older_than_state(&self, certificate: &Certificate) -> bool {
         let Some(horizons) = &self.horizons else { return false };
         let shard = certificate.epoch.committee().shard(self.shards);
-        horizons.borrow().get(&shard).is_none_or(|it| certificate.opened_ms <= it.opened_ms)
+        horizons.borrow().get(&shard).is_none_or(|it| it.covers(certificate.opened_ms))
     }
 
     /// A pin that cannot be read counts, so that its committee reports it.

@@ -78,6 +78,11 @@ pub struct Horizon {
 }
 
 impl Horizon {
+    /// Whether a lost state may have paid or skipped a decision with this date.
+    pub fn covers(&self, opened_ms: Millis) -> bool {
+        opened_ms <= self.opened_ms
+    }
+
     /// Fast clocks may have dated a decision after what is now the shard's time, so later pages can raise it.
     pub fn after(known: Option<Self>, page: &Outcomes) -> Self {
         let Bookmark { generation: present, time_ms, .. } = page.bookmark;
@@ -430,5 +435,22 @@ mod tests {
         assert_eq!(restored.opened_ms, 200);
         let restarted = Horizon::after(Some(restored), &page(5, 4, &[(4, 3, 400)]));
         assert_eq!(restarted.opened_ms, 200);
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug M108: ")]
+    fn nor_do_those_of_a_restored_fleet_that_has_restarted_before_the_read_goes_on() {
+        let begun = Horizon::after(None, &page(7, 9, &[(1, 7, 50)]));
+        let resumed = Horizon::after(Some(begun), &page(5, 2, &[(2, 3, 300)]));
+        assert!(!resumed.covers(300), "open bug M108: a new approval is refused");
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug M108: ")]
+    fn a_fast_date_from_before_the_first_read_bars_nothing_that_opens_after_it() {
+        let begun = Horizon::after(None, &page(7, 1, &[(1, 7, 900)]));
+        let later = Horizon::after(Some(begun), &page(7, 2, &[(2, 7, 300)]));
+        assert!(later.covers(900));
+        assert!(!later.covers(300), "open bug M108: a new approval is refused");
     }
 }

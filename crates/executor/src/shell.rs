@@ -136,6 +136,10 @@ impl Executor {
         let other = "the state was made for another network, --committee, --prefix or --part; give each its own --state";
         let mut origin =
             origin.filter(|it| it.follows == follows).ok_or(Halt::Usage(other.into()))?;
+        if is_asked && !from_now && origin.from_now {
+            let why = "this state began with --from-now, and cannot go back; only a new --state can pay what is older, and that repeats what this one has paid";
+            return Err(Halt::Usage(why.into()).into());
+        }
         if is_asked && !from_now && std::mem::take(&mut origin.is_unasked) {
             let record = Record::Origin(origin.clone());
             let orders = store.save(vec![(record.key(), Some(record))])?;

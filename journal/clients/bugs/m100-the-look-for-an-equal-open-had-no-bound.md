@@ -15,4 +15,6 @@
 
 **Cost.** P1 remains in a busy committee, and for what two seconds do not reach.
 
-**Test.** `test_no_flood_lengthens_the_look_for_an_equal_open` failed before, and passed while Python still looked. It now guards only against a new look there. No test counts the command line's reads.
+[M115](m115-the-look-ended-at-4000-votes.md) has since changed that bound.
+
+**Test.** `no_flood_lengthens_the_look_or_hides_an_open_decision_from_it` in [`repeated_opens.rs`](../../../crates/quorate/tests/users/repeated_opens.rs) counts the command line's reads through a relay. It replaces a test in Python, which passed with no reads once the libraries no longer looked.

@@ -19,5 +19,11 @@ The tester also saw that the horizon waited for the next save. A daemon that was
 **Cost.** A first run syncs its state once or twice more for each shard, and once for each page that raises the horizon.
 
 **Left, by reading.** A new approval is still refused if the first read was cut short, and the fleet was both restored and restarted before it went on. So is one that opens while the shard's time is behind the horizon, after fast clocks. Neither pays anything twice, and `--once --from-start` is the way out.
+Both have a test in `record.rs` that is expected to fail. We left them, since each cure lets more be paid and neither is small.
+
+| Case | Why the state cannot tell today | Cure |
+|---|---|---|
+| A restore and a restart | The approval has an unknown generation and a date past the horizon. So has an old one from a generation whose clocks were fast | The feed would have to say which generations came before the first read |
+| Fast clocks | A new and an old decision can have the same date | The state would have to keep the id of each old decision that has a fast date, in place of one date |
 
 **Tests.** `a_state_that_began_after_the_backup_pays_what_the_restored_fleet_approves` and `a_first_run_that_is_killed_as_it_catches_up_still_counts_as_the_first` in [`lost_states.rs`](../../../crates/quorate/tests/users/executor/lost_states.rs). A unit test in [`record.rs`](../../../crates/executor/src/record.rs) covers a restore amid the first read.

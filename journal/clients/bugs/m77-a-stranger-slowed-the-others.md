@@ -8,6 +8,23 @@
 
 **Fix.** His genesis is remembered. It is verified anew only if the live epoch names another, as it may after a restore.
 
-**Left.** Each stream still verifies his founding once, and the others wait meanwhile. So the tester's script still fails. On a busy machine its first payment took 6.1 s and 16 of 65 decisions expired, while later payments were as quick as in its control. This has no test. A stream could verify him beside its other work.
-
 **Test.** "a stranger's first epoch is read once, however often he is heard of", in [`faults.test.js`](../../../clients/typescript/test/faults.test.js), failed before.
+
+## The first time
+
+Each stream still verified his founding once, while the others waited. On a busy machine the first payment took 6.1 s, and 16 of 65 decisions expired.
+
+**Fix.** To pass him over, a stream needs only to know that the name has another genesis. A node's receipt shows that, so none of his signatures is checked. A pinned committee's founding is now verified once, where it was verified twice.
+To go by the live epoch alone would let a proxy have a feed skip approvals. To verify him beside the other work would not help, since the core has one thread in JavaScript.
+
+## A contradicted pin in an inbox
+
+The fixer saw by reading that [M81](m81-what-reading-had-found-in-the-clients.md) had mended only the feeds. After a rollback, an item of one committee that contradicted its pin ended the inbox of Python and TypeScript for all.
+
+**Fix.** With several pins, such an item is left out. TypeScript names its committee in the batch's `contradicted`, the page says so, and Python logs a warning. With one pin, or none, it is still an error.
+
+**Cost.** An item that was left out comes again only on a new stream.
+
+**Left, by reading.** A batch of an inbox waits while the chain of one of its pinned committees cannot be read, or is being verified.
+
+**Tests.** The two after the one above.

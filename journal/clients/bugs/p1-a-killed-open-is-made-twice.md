@@ -40,4 +40,4 @@ A library has no home, and so cannot know what it has reported. It takes each ca
 
 **Left.** The look cannot see an open that is still on its way, or was lost, or has ended and is over an hour old, or lies beyond [its bounds](m100-the-look-for-an-equal-open-had-no-bound.md). `submit`, the libraries and the bare APIs send what was signed, and do not look.
 
-**Tests.** In [`repeated_opens.rs`](../../../crates/quorate/tests/users/repeated_opens.rs), the first was expected to fail and now passes. The last is expected to fail, for an open on its way. So is Python's `test_an_open_with_no_reference_repeats_none_of_another_process`.
+**Tests.** In [`repeated_opens.rs`](../../../crates/quorate/tests/users/repeated_opens.rs), the first was expected to fail and now passes. The third is expected to fail, for an open on its way. So is Python's `test_an_open_with_no_reference_repeats_none_of_a_killed_process`.

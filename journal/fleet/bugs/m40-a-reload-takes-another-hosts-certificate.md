@@ -23,3 +23,4 @@ To require the same issuer would need no file, but public authorities change the
 **Cost.** A new authority must be added to the machines' copies too. A node that has no such file still cannot know.
 
 **Test.** `a_certificate_from_another_authority_is_taken_only_once_the_machine_lists_that`.
+`nor_is_it_taken_by_a_machine_that_lists_no_authority` is expected to fail.

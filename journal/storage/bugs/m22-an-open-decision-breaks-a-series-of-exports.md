@@ -17,3 +17,4 @@ It then states no gap, and claims to be complete only from where the retention e
 
 **With `--until`.** That file lacks what opened later, so at first the next export always failed. It now goes on if the retention's gap ends before that time. The gap is the whole shard's, and ends with the last time to submit by of what was dropped. So past that it cannot know, and fails.
 `a_series_of_exports_with_ends_outlasts_the_retention_of_what_they_hold_and_of_no_more` has both sides.
+`such_a_series_outlasts_the_retention_of_another_committees_decisions` shows a failure though nothing is missing, and is expected to fail. A cure needs the end of the gap for each committee.

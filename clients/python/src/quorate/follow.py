@@ -29,6 +29,7 @@ MAX_KEYS = 200
 class _Heard(Struct):
     items: list[DecisionItem | ProposalItem]
     unrecognized: list[str]
+    contradicted: list[tuple[str, str]]
     sign: str
 
 
@@ -69,6 +70,8 @@ class Inbox:
         heard = self._client.core.run("notices", _Heard, inbox=self.handle, events=texts)
         for why in heard.unrecognized:
             warn_of("a notice", why)
+        for name, why in heard.contradicted:
+            logging.getLogger("quorate").warning("items of %s are left out: %a", name, why)
         return [self._item(it) for it in heard.items], heard.sign
 
     def _item(self, it: DecisionItem | ProposalItem) -> Decision | Rotation:

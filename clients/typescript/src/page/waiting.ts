@@ -38,16 +38,27 @@ function rankOf(item: Item): number {
 const byUrgency = (a: Item, b: Item) =>
   rankOf(a) - rankOf(b) || (effectOf(a) ?? deadlineOf(a)) - (effectOf(b) ?? deadlineOf(b));
 
-/** Committees take turns, so that no flood in one pushes another's takeover off the list. */
-function choose(all: Item[]): Item[] {
+/** The first of each group, then the second of each, and so on. */
+function inTurns(all: Item[], groupOf: (item: Item) => string): Item[] {
   const counts = new Map<string, number>();
-  const inTurns = all.sort(byUrgency).map((item) => {
-    const turn = counts.get(item.committee.name) ?? 0;
-    counts.set(item.committee.name, turn + 1);
+  const numbered = all.map((item) => {
+    const turn = counts.get(groupOf(item)) ?? 0;
+    counts.set(groupOf(item), turn + 1);
     return { item, turn };
   });
-  const chosen = inTurns.sort((a, b) => a.turn - b.turn).slice(0, MOST_SHOWN);
-  return chosen.map((it) => it.item).sort(byUrgency);
+  return numbered.sort((a, b) => a.turn - b.turn).map((it) => it.item);
+}
+
+/** A rotation whose wait runs has a quorum behind it, so it waits for no other of its proposer's. */
+function authorOf(it: Item): string {
+  const key = it.subject === "decision" ? it.request.opener : it.seen.proposal.body.proposer;
+  return effectOf(it) ? it.id : `${it.committee.name} ${key}`;
+}
+
+/** Committees take turns, and so do the authors within each, so that no flood hides another's item. */
+function choose(all: Item[]): Item[] {
+  const fair = inTurns(inTurns(all.sort(byUrgency), authorOf), (it) => it.committee.name);
+  return fair.slice(0, MOST_SHOWN).sort(byUrgency);
 }
 
 /** It shows no part of a payload, since a part can mislead. */
@@ -109,7 +120,7 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
       strangers &&
         notice(
           "bad",
-          `Items of ${strangers} are not shown, since the genesis is not the pinned one. A stranger has the name, or the pin is wrong.`,
+          `Items of ${strangers} are not shown, since they do not verify against the pin. A stranger has the name, the pin is wrong, or the service has gone back.`,
         ),
       tooNew > 0 &&
         notice("bad", `Only a newer release of this page can show ${count(tooNew, "more item")}.`),
@@ -136,10 +147,11 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
   expectWholeIn(0);
   draw();
   for (; ; latest = new Listing()) {
-    for await (const { items, caughtUp, unrecognized, strangers } of inbox.follow()) {
+    for await (const { items, caughtUp, unrecognized, strangers, contradicted } of inbox.follow()) {
       for (const it of items) latest.items.set(it.id, it);
       latest.tooNew += unrecognized.length;
       for (const it of strangers) latest.strangers.add(it);
+      for (const [it] of contradicted) latest.strangers.add(it);
       if (caughtUp) {
         [lastWhole, latest.wholeAt] = [latest, latest.wholeAt ?? performance.now()];
         expectWholeIn(latest.lastsMs + MS_PER_ITEM * latest.items.size);

@@ -291,8 +291,11 @@ impl Payer {
         self.silent.remove(&name);
         self.contradicted.remove(&name);
         let owed = &mut self.places.entry(shard).or_default().owed;
-        owed.entry(name).or_default().pop_front();
-        if owed[&name].is_empty() {
+        let ids = owed.entry(name).or_default();
+        // After a loss the feed goes back, so it may have shown this one again while it was owed.
+        let settled = ids.pop_front();
+        ids.retain(|id| Some(*id) != settled);
+        if ids.is_empty() {
             owed.remove(&name);
         }
         Ok(Some(page))

@@ -74,6 +74,8 @@ pub(super) struct Heard {
     unrecognized: Vec<String>,
     /// Pinned names whose items are left out, since their committees have another genesis.
     strangers: Vec<Name>,
+    /// Pinned committees of which some items are left out, since those do not verify, and why.
+    contradicted: Vec<(Name, String)>,
     /// Whether all that was waiting when the stream began has now come.
     caught_up: bool,
     /// For the operation `outage`.
@@ -119,30 +121,49 @@ impl Inbox {
         let pins = BTreeMap::from_iter(pins.into_iter().flatten().map(|it| (it.name(), it)));
         heard.strangers = names.into_iter().filter(|it| !pins.contains_key(it)).collect();
 
-        let (thawed, mut opens) = (self.thawed(), Vec::new());
+        let (thawed, mut opens, mut flaws) = (self.thawed(), Vec::new(), Vec::new());
         for (id, name) in &thawed {
             let now = reader.certificate(&self.committees.get(reader, *name).await?, *id).await;
             match now {
                 // It has ended so long ago that it was dropped, or has been lost.
                 Err(Error::Failure(why)) if why_gone(&why).is_some() => {}
+                Err(why) => flaws.push((*name, self.committees.set_aside(why)?)),
                 Ok(now) if now.outcome != Outcome::Open => {}
-                now => heard.items.push(now?.into()),
+                Ok(now) => heard.items.push(now.into()),
             }
         }
+        // Each with the place of its open among `opens`.
+        let mut items = Vec::new();
         for notice in notices {
             let Some(committee) = notice.item_of().and_then(|it| pins.get(&it)) else { continue };
-            if let Some(Invitation { open, epoch }) = notice.decision {
-                let captured = reader.epoch(committee, epoch).await?;
-                heard.items.push(Item::decision(open.body.clone(), epoch, captured.hash()));
-                opens.push((open, captured));
+            let found = if let Some(Invitation { open, epoch }) = notice.decision {
+                reader.epoch(committee, epoch).await.map(|captured| {
+                    let item = Item::decision(open.body.clone(), epoch, captured.hash());
+                    opens.push((open, captured));
+                    (item, Some(opens.len() - 1))
+                })
             } else if let Some(seen) = notice.proposal {
-                heard
-                    .items
-                    .push(Item::Proposal { seen: reader.proposal_seen(committee, seen).await? });
+                let seen = reader.proposal_seen(committee, seen).await;
+                seen.map(|seen| (Item::Proposal { seen }, None))
+            } else {
+                continue;
+            };
+            match found {
+                Ok(item) => items.push(item),
+                Err(why) => flaws.push((committee.name(), self.committees.set_aside(why)?)),
             }
         }
         let opens = Vec::from_iter(opens.iter().map(|(open, captured)| (open, &**captured)));
-        guards::check_opens(&opens, &VERIFIER)?;
+        let are_all_sound = guards::check_opens(&opens, &VERIFIER).is_ok();
+        for (item, place) in items {
+            match place.filter(|_| !are_all_sound).map(|at| opens[at]) {
+                Some(open) if let Err(why) = guards::check_opens(&[open], &VERIFIER) => {
+                    flaws.push((open.1.committee(), self.committees.set_aside(why)?));
+                }
+                _ => heard.items.push(item),
+            }
+        }
+        heard.contradicted = BTreeMap::from_iter(flaws).into_iter().collect();
         lock(&self.held_back).retain(|id, _| !thawed.contains_key(id));
         Ok(heard)
     }

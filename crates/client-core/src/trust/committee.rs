@@ -124,7 +124,7 @@ pub struct Committees {
     known: Mutex<BTreeMap<Name, Committee>>,
     /// Of those whose chains are read only once the stream meets them.
     geneses: BTreeMap<Name, Hash>,
-    /// The genesis that was verified under a name in place of the pinned one. It can have thousands of signatures.
+    /// The genesis that was found under a name in place of the pinned one. Its founding can be large.
     strangers: Mutex<BTreeMap<Name, Hash>>,
     is_closed: bool,
 }
@@ -200,7 +200,7 @@ impl Committees {
             let stranger = lock(&self.strangers).get(&name).copied();
             let found = match stranger {
                 Some(it) if it == reader.service.live(name).await?.genesis => it,
-                _ => reader.first_epoch(name).await?.genesis(),
+                _ => reader.receipted_genesis(name).await?,
             };
             if found != *genesis {
                 lock(&self.strangers).insert(name, found);

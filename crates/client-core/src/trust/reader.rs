@@ -77,7 +77,19 @@ impl<S: Service> Reader<S> {
         Ok(committee)
     }
 
-    pub(super) async fn first_epoch(&self, name: Name) -> Result<Arc<Epoch>, Error> {
+    /// The genesis under this name, by a node's receipt. It checks none of the founders' signatures, of
+    /// which a stranger can make thousands. So it is good only for passing a committee over.
+    pub(super) async fn receipted_genesis(&self, name: Name) -> Result<Hash, Error> {
+        let page = self.page(name, 1, 1, false).await?;
+        let trust = self.trust_for(&page.receipt).await?;
+        check_giver(&trust, &page.receipt)?;
+        page.check_receipts(&trust)?;
+        let first = page.links[0].epoch();
+        require!(first.network() == trust.network, "the epoch is not one of this network");
+        Ok(first.genesis())
+    }
+
+    async fn first_epoch(&self, name: Name) -> Result<Arc<Epoch>, Error> {
         self.verify_page(&self.page(name, 1, 1, false).await?, None).await
     }
 

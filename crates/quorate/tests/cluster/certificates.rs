@@ -135,6 +135,25 @@ fn a_certificate_from_another_authority_is_taken_only_once_the_machine_lists_tha
 }
 
 #[test]
+#[should_panic(expected = "open bug M40: ")]
+fn nor_is_it_taken_by_a_machine_that_lists_no_authority() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 1\nshards = 1", 1)).unwrap();
+    run(BINARY, &["cluster", "found", "fleet.toml", "--out", "net"], dir.path());
+    let machine = dir.path().join("net/machines/127.0.0.1");
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), &machine).unwrap(), dir);
+    network.heal();
+    fs::remove_file(machine.join("ca.pem")).unwrap();
+    let other = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    fs::write(machine.join("server.pem"), other.cert.pem()).unwrap();
+    fs::write(machine.join("server.key"), other.signing_key.serialize_pem()).unwrap();
+    run("sh", &["-c", &format!("kill -HUP {}", network.cluster.pid(0).unwrap())], &machine);
+    let says = |words| network.log(0).contains(words);
+    until("it has read them", || says("reloaded the tokens") || says("cannot reload"));
+    assert!(says("cannot reload"), "open bug M40: it took a certificate that its clients refuse");
+}
+
+#[test]
 fn a_reload_refuses_an_address_given_as_a_name_and_a_certificate_for_clients() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 1\nshards = 1", 1)).unwrap();

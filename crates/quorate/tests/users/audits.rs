@@ -248,6 +248,25 @@ fn a_series_of_exports_with_ends_outlasts_the_retention_of_what_they_hold_and_of
     desk.exits(3, "quorate audit export treasury --after short --out other", "past the retention");
 }
 
+/// The retention's gap is that of the whole shard.
+#[test]
+#[should_panic(expected = "open bug M22: ")]
+fn such_a_series_outlasts_the_retention_of_another_committees_decisions() {
+    let desk = treasury("--nodes 1 --shards 1");
+    desk.json("quorate committee found vault alice.pub --threshold 1");
+    let until = desk.ok("sleep 10; date -u +%Y-%m-%dT%H:%M:%SZ").trim().to_owned();
+    let other = desk.id("quorate decision open vault other --life 20s --approve");
+    desk.ok("sleep 10");
+    desk.json(&format!("quorate audit export treasury --until {until} --out first"));
+    desk.json("quorate fleet retention 1s -k net/fleet/operator.key");
+    let is_dropped =
+        |_| desk.run(&format!("sleep 0.2; quorate decision show vault {other}")).0 == 6;
+    assert!((0..1200).any(is_dropped), "the retention dropped nothing");
+    let (code, said) = desk.run("quorate audit export treasury --after first --out next");
+    assert!(!said.contains("past the retention"), "open bug M22: nothing is missing, but {said}");
+    assert_eq!(code, 0, "{said}");
+}
+
 #[test]
 fn a_decision_that_is_open_for_longer_than_the_retention_breaks_no_series_of_exports() {
     let desk = treasury(ONE_NODE);

@@ -1,7 +1,9 @@
 //! What Rust's feed of approvals tells its reader, and what that reader can save.
 
+use crate::backup::{RESTORED, close_proving};
 use crate::desk::{Desk, treasury};
 use crate::holds::chosen;
+use crate::restores::lose_and_restore;
 use quorate_client::{Approvals, Client, ClusterFile, Committee, Owing, Turn};
 use quorate_protocol::Clearance;
 use quorate_protocol::reply::GapCause;
@@ -95,4 +97,34 @@ async fn a_committee_that_contradicts_its_pin_keeps_no_other_waiting_and_loses_n
         let mut repinned = follow(&desk, &[first], again.position().clone()).await;
         assert!(is_act_on(next(&mut repinned).await, "doubted"));
     }
+}
+
+/// At the loss, the feed goes back over the approval that is owed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_approval_that_is_owed_across_a_restore_comes_once() {
+    let desk = treasury(ONE_SHARD);
+    desk.json("quorate committee found vault alice.pub --threshold 1");
+    desk.id(&format!("quorate decision open treasury rent {HONEST}"));
+    desk.json(&format!("quorate rotation propose treasury --freeze {HONEST}"));
+    desk.json("quorate fleet backup --out backup");
+    (0..12).for_each(|_| _ = desk.id("quorate decision open vault lost --approve"));
+    let pinned = [chosen(&desk, "treasury")];
+    let mut before = follow(&desk, &pinned, Owing::default()).await;
+    assert!(matches!(next(&mut before).await, Turn::Held(_, Clearance::Frozen)));
+    let position = before.position().clone();
+    drop(before);
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+
+    let file = ClusterFile::load(desk.path("restored/cluster.toml")).unwrap();
+    let client = Client::new(&file, Default::default()).unwrap();
+    let after = client.approvals_of(pinned.to_vec(), Default::default(), position);
+    let mut after = after.await.unwrap();
+    assert_eq!(next(&mut after).await, Turn::Gap(GapCause::Loss));
+    assert!(matches!(next(&mut after).await, Turn::Held(_, Clearance::Frozen)));
+    let signed = format!("{HONEST} {RESTORED}");
+    desk.json(&format!("quorate rotation propose treasury --unfreeze --pardon lost {signed}"));
+    desk.id(&format!("quorate decision open treasury wages {signed}"));
+    assert!(is_act_on(next(&mut after).await, "rent"));
+    assert!(is_act_on(next(&mut after).await, "wages"), "the rent is paid twice");
 }

@@ -146,3 +146,13 @@ fn a_first_run_that_is_killed_as_it_catches_up_still_counts_as_the_first() {
     desk.approve("treasury", "rent", "alice bob");
     assert_eq!(desk.execute_unasked(0, "", ""), ["rent"]);
 }
+
+#[test]
+fn a_state_that_began_from_now_does_not_pretend_to_pay_from_the_start() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "rent", "alice bob");
+    assert_eq!(desk.execute_unasked(0, "--from-now", ""), NOTHING);
+    assert_eq!(desk.execute_unasked(2, "--from-start", "began with --from-now"), NOTHING);
+    desk.approve("treasury", "wages", "alice bob");
+    assert_eq!(desk.execute_unasked(0, "", ""), ["wages"]);
+}

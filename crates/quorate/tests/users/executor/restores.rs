@@ -89,13 +89,13 @@ fn what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore() {
             desk.json("quorate fleet backup --out backup");
             due.insert(0, "due");
             desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
-            desk.run(&format!("{EXECUTOR} --once --from-start -- false"));
+            desk.run(&format!("{EXECUTOR} --once -- false"));
         } else {
             back_up_and_restart(&desk);
             begin();
             // The restored fleet gives out this one's number again.
             desk.approve("treasury", "lost", "alice bob");
-            desk.ok(&format!("{EXECUTOR} --once --from-start -- true"));
+            desk.ok(&format!("{EXECUTOR} --once -- true"));
         }
         forget_ancestors(&desk);
         let _stopper = lose_and_restore(&desk);
