@@ -33,4 +33,11 @@ Labels need no level. Every release finds entries by the seal alone, and rewritt
 **Cost.** 32 bytes for each entry of such a segment, and one more small read for each in the scrubber's pass.
 
 **Left.** The segments that an earlier release has copied or rewritten have no labels. Once their seal and twin are both gone, no byte on that disk can show an entry of theirs to be intact.
-`open_bug_b13_so_is_one_in_a_segment_that_an_earlier_release_has_rewritten` is expected to fail. It erases the labels. To rewrite every such segment after the upgrade would end this, but needs room that a disk may not have, and was not built.
+`open_bug_b13_so_is_one_in_a_segment_that_an_earlier_release_has_rewritten` is expected to fail. It erases the labels. It counts as this bug only if that one certificate read before the cuts, reads `interrupted` after them, and every other still reads.
+
+A model read the code for two cures, and built neither.
+
+| Option | Verdict |
+|---|---|
+| Rewrite every such segment after the upgrade | It would replace sound history on every node that was ever refilled, and needs room. A compaction does not handle copied segments, and a rewrite must wait for the [vetting](b23-another-nodes-file.md) |
+| Search the cut file for the checksum that a peer wants | The question has no length, and the checksum has only 32 bits. A search of every offset and length would find false entries |

@@ -29,6 +29,17 @@ Below that level a leader takes a low follower to be like itself.
 
 **Cost.** A new message between peers. While a checkpoint waits, ended items stay in memory, and an ended proposal keeps its place. An expiry that nobody asks about can come 2 s late.
 
-**What is still open.** The node's spare room now [grows with its checkpoints](m88-a-checkpoint-waited-for-held-room.md). But a node holds none on a disk that never had 2.5 times its reserve free, and the simulator's hold none.
-If the checkpoint that would free the log does not fit there, the shard takes no decisions until it is given room. It goes on reading and rotating.
-`full_disks_free_themselves_with_no_room_to_archive_the_decisions_that_keep_their_log` is expected to fail. To drop old checkpoints first has not been tried.
+## Old checkpoints make room
+
+The node's spare room [grows with its checkpoints](m88-a-checkpoint-waited-for-held-room.md). But a node holds none on a disk that never had 2.5 times its reserve free, and the simulator's hold none.
+With 8,000 open decisions, the checkpoint that would free the log did not fit there, while older ones that were past the retention kept their room.
+
+**Fix.** A replica whose next checkpoint does not fit drops its older ones, one in each tick, but for the oldest and the newest. It waits until even the newest is past the retention, and drops none that a trim could now make the base. So it gives up nothing that could free the log without another checkpoint.
+The record is the one by which crowded checkpoints have always gone, so no format changes.
+
+**Test.** `full_disks_free_themselves_with_no_room_to_archive_the_decisions_that_keep_their_log` was expected to fail, and the same case passes.
+
+**Cost.** A later trim has fewer places to cut at, so some log can stay until the decisions after it have ended.
+
+**What is still open.** If that frees too little, the shard takes no decisions until it is given room. It goes on reading and rotating. `so_do_those_that_have_no_old_checkpoints_to_drop` is expected to fail.
+A cure would have to archive a part of the ended decisions at a time, which is a new replicated rule.

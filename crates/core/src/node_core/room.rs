@@ -31,7 +31,7 @@ pub(super) fn tell_what_has_expired(host: &mut Host, shards: &Shards) {
     }
 }
 
-/// Call it after each measurement of the disk.
+/// Call it after each measurement of the disk. A shard whose checkpoint does not fit also drops old ones.
 pub(super) fn tell_of_shortage(host: &mut Host, shards: &Shards) {
     host.disk.shortage = Shortage::default();
     if !host.disk.is_low {
@@ -50,6 +50,9 @@ pub(super) fn tell_of_shortage(host: &mut Host, shards: &Shards) {
                 .headroom
                 .for_checkpoints(state.open_items() == 0 && state.resident_items() > 0)
     });
+    for local in sizes.iter().map(|(_, shard)| &shards[shard]) {
+        host.disk.store.thin_checkpoints(local.group().id(), local.state().forgotten_before());
+    }
     let for_checkpoints = sizes.into_iter().map(|(_, shard)| shard).collect();
     host.disk.shortage = Shortage { for_votes: host.disk.headroom.is_near(), for_checkpoints };
     // A follower without room hears no leader, and the next leader must know before it logs anything.

@@ -1,7 +1,7 @@
 //! Sealed segments that have lost their ends, and have no twins.
 
 use crate::{ALL, Aged};
-use quorate_protocol::{Failure, NodeId, Reply, Request};
+use quorate_protocol::{Failure, NodeId, Refusal, Reply, Request};
 use quorate_sim::Scenario;
 use quorate_store::Disk;
 
@@ -52,7 +52,7 @@ fn so_is_one_in_a_segment_that_has_been_rewritten() {
 
 /// Releases before 0.9.0 wrote no labels.
 #[test]
-#[should_panic(expected = "Refused(Interrupted)")]
+#[should_panic(expected = "open bug B13: ")]
 fn open_bug_b13_so_is_one_in_a_segment_that_an_earlier_release_has_rewritten() {
     cut_four_and_spoil_the_fifth(200_000, Loss::EndOfAnUnlabelledCopy);
 }
@@ -86,6 +86,9 @@ fn cut_four_and_spoil_the_fifth(settle_ms: u64, loss: Loss) {
         aged.script.start(&[node]);
         aged.script.world.sleep(settle_ms);
     }
+    if loss == Loss::EndOfAnUnlabelledCopy {
+        assert!(matches!(aged.script.insist(0, aged.certificate(id)), Ok(Reply::Certificate(_))));
+    }
     aged.script.cut_power(&ALL);
     aged.spoil(0, "log", signature.bare());
     for node in 1..5 {
@@ -107,6 +110,11 @@ fn cut_four_and_spoil_the_fifth(settle_ms: u64, loss: Loss) {
     aged.script.start(&ALL);
     for turn in 0..200 {
         let answer = aged.script.world.call(turn % 5, aged.certificate(id));
+        if loss == Loss::EndOfAnUnlabelledCopy && answer == Err(Refusal::Interrupted.into()) {
+            // The bug takes that one certificate, and no other.
+            aged.assert_all_reads();
+            panic!("open bug B13: an entry that four disks held is called lost");
+        }
         assert!(!matches!(answer, Err(Failure::Refused(_))), "{answer:?}");
         aged.script.world.sleep(100);
     }

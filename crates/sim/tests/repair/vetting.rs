@@ -166,6 +166,30 @@ fn a_foreign_segment_is_not_believed_though_no_peer_is_left_to_contradict_it() {
     assert!(fleet.entry(1).is_none_or(|it| it == fleet.committed), "it was copied");
 }
 
+/// Until it is doubted, a store lends a foreign segment as an earlier release did.
+#[test]
+#[should_panic(expected = "open bug B23: ")]
+fn a_foreign_entry_that_was_copied_before_the_upgrade_is_not_believed() {
+    let mut fleet = Fleet::new(0);
+    fleet.swap(0);
+    let foreign = fleet.entry(0);
+    assert!(foreign.as_ref().is_some_and(|it| *it != fleet.committed));
+    // Each refill draws its lender at random.
+    let is_copied = (0..64).any(|_| {
+        fleet.aged.disk(1).wipe();
+        fleet.aged.script.start(&ALL);
+        fleet.aged.script.world.sleep(20_000);
+        fleet.aged.script.cut_power(&ALL);
+        fleet.entry(1) == foreign
+    });
+    assert!(is_copied, "no refill took the foreign entry");
+    fleet.upgrade(&ALL);
+    fleet.aged.wait_for_the_scrubber();
+    (2..5).for_each(|node| assert_eq!(fleet.entry(node).unwrap(), fleet.committed));
+    let is_believed = fleet.entry(1) == foreign && fleet.aged.damaged()[1] == 0;
+    assert!(!is_believed, "open bug B23: the copy passes for sound");
+}
+
 #[test]
 fn a_sound_last_copy_looks_the_same_and_mends_the_others_once_the_operator_vouches() {
     let mut fleet = Fleet::new(MANY_ELECTIONS);

@@ -204,14 +204,33 @@ fn a_leader_with_room_leaves_its_followers_the_last_of_theirs() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M63: ")]
 fn full_disks_free_themselves_with_no_room_to_archive_the_decisions_that_keep_their_log() {
     let (mut script, nodes @ [leader, ..]) = keeping(40_000);
     (0..8000).for_each(|_| drop(script.open(leader, 200_000)));
     script.take_their_room(nodes);
     script.world.sleep(400_000);
     script.rotate(leader);
-    assert!(script.takes(leader, 10), "open bug M63: the disks stay full");
+    assert!(script.takes(leader, 10), "the disks stay full");
+}
+
+#[test]
+#[should_panic(expected = "open bug M63: ")]
+fn so_do_those_that_have_no_old_checkpoints_to_drop() {
+    let mut scenario = Scenario { retention_ms: Some(40_000), ..Scenario::calm(3, 3, 1) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (150_000, 100 * MIB);
+    scenario.tuning.disk_reserve_bytes = 2 * MIB;
+    let mut script = Script::new(scenario);
+    let nodes @ [leader, _, _] = script.replicas(0).try_into().unwrap();
+    (0..8000).for_each(|_| drop(script.open(leader, 200_000)));
+    script.take_their_room(nodes);
+    script.world.sleep(600_000);
+    script.rotate(leader);
+    let is_free = script.takes(leader, 10);
+    // That is room for the checkpoint, but less than the reserve.
+    nodes.into_iter().filter(|_| !is_free).for_each(|node| script.set_room(node, 3 * MIB / 2));
+    script.world.sleep(200_000);
+    assert!(script.takes(leader, 10));
+    assert!(is_free, "open bug M63: the disks stay full");
 }
 
 impl Script {
