@@ -144,12 +144,12 @@ impl Desk {
         self.json(command)["id"].as_str().unwrap().into()
     }
 
-    /// The same, with a short `--life`. If the command is refused after it has outlasted that, it gets twice as long.
+    /// The same, with a short `--life`. If the open or a vote is refused once that has passed, it gets twice as long.
     #[track_caller]
     pub fn id_with_life(&self, command: &str, seconds: u64) -> String {
         let (start, full) = (Instant::now(), format!("{command} --life {seconds}s --yes --json"));
         let output = self.shell(&full).output().unwrap();
-        if output.status.code() == Some(3) && start.elapsed().as_secs() >= seconds {
+        if matches!(output.status.code(), Some(3 | 10)) && start.elapsed().as_secs() >= seconds {
             return self.id_with_life(command, 2 * seconds);
         }
         assert!(output.status.success(), "`{full}`: {output:?}");
