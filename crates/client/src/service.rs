@@ -6,7 +6,7 @@ use quorate_client_core::{Error, Learned, Live, Reader, Roster, Service};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{Node, RosterHistory};
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Receipt, Trust};
-use quorate_protocol::reply::GapCause;
+use quorate_protocol::reply::{FleetView, GapCause};
 use quorate_protocol::stream::FeedQuery;
 use quorate_protocol::{EpochNumber, Failure, Id, Name, NodeId, Refusal, Reply, Request};
 use rand::seq::SliceRandom;
@@ -77,6 +77,23 @@ impl Client {
         }
         let learned = roster.learned();
         Ok((learned.history.unwrap_or(history), learned.trust))
+    }
+
+    /// The same, for a caller that has surveyed the `fleet`. A node that is cut off gives an older history
+    /// than that, so some that reported are then asked too. The result may still be older.
+    pub async fn roster_of(
+        &self,
+        fleet: &FleetView,
+    ) -> Result<(Arc<RosterHistory>, Arc<Trust>), ChainError> {
+        let mut found = self.roster().await?;
+        let mut reports = Vec::from_iter(&fleet.reports);
+        reports.shuffle(&mut rand::rng());
+        for report in reports.into_iter().take(SECOND_OPINIONS) {
+            if found.0.version() < fleet.network.roster_version {
+                found = self.via(report.node).roster().await?;
+            }
+        }
+        Ok(found)
     }
 
     /// Whether a process answers under that node's number with a key that the node never had, as a new

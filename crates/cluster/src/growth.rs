@@ -51,7 +51,7 @@ impl Contacts {
     }
 
     pub fn of(dir: &Path, fleet: FleetView) -> Result<Self> {
-        let history = ask(dir, PATIENCE, async |client| Ok(client.roster().await))??;
+        let history = ask(dir, PATIENCE, async |client| Ok(client.roster_of(&fleet).await))??;
         let (network, mut admitted) = (fleet.network.clone(), fleet.network.clone());
         admitted.nodes.extend(still_needed(&fleet, &history?.0));
         let (prepared, mut lingering): (Vec<_>, Vec<_>) = read_contacts(&dir.join(CONTACTS))?

@@ -58,3 +58,5 @@ Either costs that one node's disk again. Each order was signed, and its outcome 
 | Each node keeps the first that it stores | Two halves would never agree |
 
 A cure needs ballots that are stored, which is consensus on the orders.
+
+A second model found no smaller one, by reading. If the first node stored the order only after its peers, the first of those could be cut off with it instead. If a revival voided an earlier write-off, a node that had already held an election without that voter could not undo it.

@@ -109,7 +109,7 @@ impl Taker<'_> {
         let fleet = self.survey()?;
         let first_version = self.version_for(&fleet)?;
         let (roster, trust) = within_rate(
-            || self.runtime.block_on(self.client.roster()),
+            || self.runtime.block_on(self.client.roster_of(&fleet)),
             |it| matches!(it, Err(ChainError::Failure(why)) if is_over_rate(why)),
         )?;
         let (chosen, charter) = (self.choose(&fleet)?, &roster.charter);

@@ -138,6 +138,9 @@ fn a_node_that_is_cut_off_is_passed_over_for_one_that_has_todays_roster() {
     }
     let status = desk.json("quorate fleet status --wait 60s --cluster stale.toml");
     assert_eq!(status["roster_version"], 1, "the others' reports are shown beside its old map");
+    for _ in 0..10 {
+        desk.ok("quorate fleet backup --out backup --cluster stale.toml --timeout 60s");
+    }
 }
 
 /// Its newest roster has no majority, and only another order can mend that.

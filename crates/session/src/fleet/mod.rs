@@ -120,7 +120,7 @@ impl Fleet<'_> {
         if fleet.reports.iter().all(|it| it.level < LEVEL.into()) {
             return Ok(Vec::new());
         }
-        let history = self.0.client()?.roster().await.ok();
+        let history = self.0.client()?.roster_of(fleet).await.ok();
         let later_key = |&id: &NodeId| {
             let (first, last) = history.as_ref().and_then(|(it, _)| it.first_and_last(id)).unzip();
             let key = find(&fleet.network, id).ok().or(last)?.key;

@@ -47,7 +47,7 @@ impl Fleet<'_> {
     /// Compares the cluster file with the roster. With `prune`, nodes that have gone are distrusted.
     pub async fn trust_update(&self, prune: bool) -> Result<TrustUpdate> {
         let (client, old) = (self.0.client()?, self.0.cluster()?);
-        let (history, trust) = client.roster().await.map_err(chain_error)?;
+        let (mut history, mut trust) = client.roster().await.map_err(chain_error)?;
         self.0.remember_roster().await?;
         // One node's roster may be old. By that, nodes that have joined since would be distrusted for good.
         let unconfirmed = |map: &NetworkView, what: &'static str| {
@@ -56,7 +56,12 @@ impl Fleet<'_> {
         };
         let map = if prune {
             let what = "most nodes must confirm the roster before any key is distrusted";
-            let FleetView { network, .. } = client.confirmed_fleet().await.context(what)?;
+            let fleet = client.confirmed_fleet().await.context(what)?;
+            if fleet.network.roster_version > history.version() {
+                (history, trust) = client.roster_of(&fleet).await.map_err(chain_error)?;
+                self.0.remember_roster().await?;
+            }
+            let FleetView { network, .. } = fleet;
             if network.roster_version > history.version() {
                 return unconfirmed(&network, what);
             }

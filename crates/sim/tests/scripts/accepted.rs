@@ -227,3 +227,25 @@ fn a_write_off_that_was_never_answered_spares_the_machine_of_a_later_revival() {
     accept_beside_a_late_order(&mut script, Order::WriteOff { nodes: vec![6] }, revival);
     assert!(script.fleet(0).network.written_off.is_empty(), "open bug E33: written off");
 }
+
+/// The command line of 0.8.0 does not tell a new machine that it is a successor, so it starts as blank.
+#[test]
+#[should_panic(expected = "open bug M124: Blank")]
+fn a_revival_of_most_of_a_shard_takes_effect_whichever_release_prepared_it() {
+    use quorate_core::Data;
+    for data in [Data::Inherited, Data::Blank] {
+        let mut script = seven();
+        let shard = script.replicas(0);
+        let item = script.approved(shard[2]);
+        script.world.sleep(2000);
+        shard[..2].iter().for_each(|id| script.lose(*id));
+        let [revival, _] = script.revival(shard[2], &shard[..2]);
+        script.cut_power(&shard[..2]);
+        shard[..2].iter().for_each(|id| script.world.machine(*id).data = data);
+        script.start(&shard[..2]);
+        script.order(shard[2], revival).unwrap();
+        script.world.sleep(30_000);
+        let answer = script.world.call(shard[2], item.reading());
+        assert!(answer.is_ok(), "open bug M124: {data:?} successors leave it at {answer:?}");
+    }
+}
