@@ -53,3 +53,6 @@ A rest that doubled up to ten minutes then held back the handover that would hav
 
 A best log that reaches only one replica of five does not stop its shard, as we had thought: `a_shard_comes_back_from_a_power_cut_though_its_best_log_reaches_only_one_replica`.
 The wait for a dead relay is real, and `so_they_do_if_the_third_dies_before_the_second_has_caught_up` is expected to fail.
+
+We tried to let a voter stay sure after an election by all. That test still waited, and the rule is needed against a removed replica's campaign.
+By reading, the winner's log is by then of a new life, in which B counts only once a leader has admitted it. A alone is no quorum for that. So a cure would change who may admit a replica, which is too much to risk for a wait that takes three faults.
