@@ -178,6 +178,13 @@ Schedules shift with each cure, so these seeds were not run again.
 At `f97a2681`, a run from 700000000 accepted terms that lay too far ahead. In 700000877, 700000946, 700001374 and 700001727, a fast clock [widened the window to submit](../rules/bugs/m64-a-deadline-past-the-longest-life.md#the-window-to-submit), which was the product's fault.
 Seeds 700003948, 700004677 and 700004830 gave the same message, and were not traced. All seven pass there with that fix alone, and so do 600 from 710000000.
 
+Two seeds failed in the store at `948f1f38`. Both pass there with these cures alone.
+
+| Seeds | Whose fault | Cause | Cure and test |
+|---|---|---|---|
+| 901004884 | Product | A flipped bit in the padding of a segment without a twin passed for a spoilt batch | [M125](../storage/bugs/m125-a-flipped-bit-passed-for-a-batch.md) |
+| 901005313 | Product | Three peers confirmed a segment, and trimmed it before the fourth was back. It then passed for a last copy | [M126](../storage/bugs/m126-vetting-forgot-who-had-agreed.md) |
+
 Seed 603001992 was noted as stalling at `16625378`. It passes there, and at `10c7c7fd` and `f663cd07`, so the run was probably of a commit before its rebase. That stall stays untraced.
 
 The slow answers of 80019051, 61000807, 73004919 and 320011776 still have no script, since we could not bring them about on today's code. We did not replay them at their own commits.

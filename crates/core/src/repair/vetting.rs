@@ -47,8 +47,10 @@ struct Poll {
     seam: Seam,
     due: u64,
     rest_ms: u64,
-    /// The latest of each holder.
+    /// The latest of each holder. One that agreed may trim the entry before the last has answered,
+    /// so its word then stands, unless any holder has ever contradicted it.
     answers: BTreeMap<NodeId, Option<Answer>>,
+    was_disputed: bool,
     /// Those that have the last entry, and another next one.
     with_another_next: BTreeSet<NodeId>,
     /// The checkpoint covers the entry, or a peer has the next. So it is no tail that consensus will cut.
@@ -188,7 +190,12 @@ impl Vetting {
                 && *want == question(*index)
                 && let Some(answer) = poll.answers.get_mut(&from)
             {
-                *answer = Some(compare(last, next.as_ref(), supply));
+                let latest = compare(last, next.as_ref(), supply);
+                poll.was_disputed |= latest == Answer::Contradicts;
+                let has_lost_it = (*answer, latest) == (Some(Answer::Agrees), Answer::CannotTell);
+                if poll.was_disputed || !has_lost_it {
+                    *answer = Some(latest);
+                }
                 if let (Supply::Entries(entries), Some(own)) = (supply, next)
                     && let [theirs, after] = &entries[..]
                 {
@@ -244,6 +251,7 @@ impl Poll {
             due: 0,
             rest_ms: 0,
             answers: BTreeMap::new(),
+            was_disputed: false,
             with_another_next: BTreeSet::new(),
             is_settled: false,
         }

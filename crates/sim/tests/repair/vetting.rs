@@ -227,6 +227,37 @@ fn such_segments_wait_for_an_absent_replica_until_it_is_written_off() {
     fleet.aged.assert_all_reads();
 }
 
+/// Under a retention they trim it, if the last replica is away for that long.
+#[test]
+fn peers_that_have_agreed_still_count_once_they_have_lost_the_entry() {
+    let mut fleet = Fleet::new(MANY_ELECTIONS);
+    fleet.upgrade(&ALL[..4]);
+    fleet.aged.script.world.sleep(10_000);
+    assert_eq!(fleet.aged.script.world.metrics(0).unwrap().health.damaged, 1);
+    fleet.aged.script.cut_power(&ALL[1..4]);
+    (1..5).for_each(|node| fleet.move_out(node));
+    fleet.aged.script.start(&ALL);
+    fleet.assert_all_are_sound();
+}
+
+#[test]
+fn they_do_not_if_another_has_contradicted_it() {
+    let mut fleet = Fleet::new(MANY_ELECTIONS);
+    (0..2).for_each(|node| drop(fleet.swap(node)));
+    fleet.upgrade(&ALL);
+    fleet.aged.script.world.sleep(10_000);
+    // The other foreign file goes first, since it would vouch for this one.
+    for nodes in [&ALL[1..2], &ALL[2..]] {
+        fleet.aged.script.cut_power(nodes);
+        nodes.iter().for_each(|node| fleet.move_out(*node));
+        fleet.aged.script.start(nodes);
+        fleet.aged.script.world.sleep(10_000);
+    }
+    fleet.aged.wait_for_the_scrubber();
+    assert_eq!(fleet.aged.damaged()[0], 1);
+    assert!(fleet.entry(2).is_none_or(|it| it == fleet.committed), "it was copied");
+}
+
 /// All its entries have another term, and no checkpoint reaches the sound segment before it.
 #[test]
 fn a_replica_whose_log_ends_in_a_foreign_segment_mends_itself() {

@@ -231,7 +231,9 @@ impl Tail {
             false => self.file.read(end, rest)?,
         };
         let torn = rest.iter().rposition(|byte| *byte != 0).map_or(0, |last| last as u64 + 1);
-        if torn > 0 && self.abandoned.is_none() && self.twin_size == 0 {
+        // A single bit among zeros is a flip in the padding. Even a batch's first byte has more.
+        let may_be_a_batch = rest.iter().map(|it| u64::from(it.count_ones())).sum::<u64>() > 1;
+        if may_be_a_batch && self.abandoned.is_none() && self.twin_size == 0 {
             return Err(self.file.damaged(format_args!(
                 "its last batch is spoilt, and it has no twin to tell whether that was confirmed. \
                  If a power cut or a full disk broke off that write, keep a copy of the file and cut it to {end} bytes"

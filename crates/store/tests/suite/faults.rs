@@ -126,6 +126,28 @@ fn a_first_write_that_met_a_full_disk_can_crash_anywhere_in_its_next_try() {
     }
 }
 
+/// A crash leaves the first segment so, if it comes before the twin is made.
+#[test]
+fn a_flipped_bit_after_the_head_of_a_segment_without_a_twin_is_no_batch() {
+    for (byte, opens) in [(0b10, true), (0b11, false)] {
+        let disk = SimDisk::new(0);
+        let mut store = open(&disk);
+        store.append(1, 1, &entry(1));
+        store.flush().unwrap();
+        drop(store);
+        let (path, size) = disk.files().into_iter().find(|it| it.0.ends_with(".log")).unwrap();
+        let (file, mut bytes) = (disk.open(&path).unwrap(), vec![0; size as usize]);
+        file.read_at(0, &mut bytes).unwrap();
+        let batch = bytes.windows(4).position(|it| it == b"QRTB").unwrap();
+        bytes[batch..].fill(0);
+        bytes[batch + 20] = byte;
+        file.write_at(0, &bytes).unwrap();
+        disk.remove(&path.replace(".log", ".twin")).unwrap();
+        let opened = Store::open(Arc::new(disk.clone()), DIR, Options::default());
+        assert_eq!(opened.is_ok(), opens);
+    }
+}
+
 /// etcd once saved its applied index before the entry's effects, so a crash skipped the entry.
 #[test]
 fn a_checkpoint_never_outlives_its_entries_or_its_run() {
