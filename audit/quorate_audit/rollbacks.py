@@ -175,6 +175,7 @@ async def wipe_fleet(stage: Stage) -> None:
         await stage.cluster.kill(stage.nodes)
         await stage.cluster.wipe(stage.nodes)
         await stage.cluster.accept_empty(stage.nodes)
+        stage.client.is_restored = True
         await stage.cluster.start(stage.nodes)
         await stage.expect("the foundings", asyncio.gather(*(each.found() for each in committees)))
         await bait.end_otherwise()

@@ -80,7 +80,7 @@ pub fn text(done: &Done) -> String {
     let is_held = matches!(&done.reply, Reply::Committee(it) if it.revocation == Some(quorate_protocol::reply::Revocation::Lost));
     let held = is_held.then(|| {
         indent(&format!(
-            "This fleet was restored, so its approvals are HELD until `quorate rotation propose {committee} --pardon lost`."
+            "This fleet was restored or began on emptied disks, so its approvals are HELD until `quorate rotation propose {committee} --pardon lost`."
         ))
     });
     format!(

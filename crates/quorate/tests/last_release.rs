@@ -154,3 +154,28 @@ fn the_last_order_names_the_committees_that_it_will_hold_and_a_pardon_before_it_
         assert!(said.contains("approved") && said.contains("HELD") == is_held, "{said}");
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug M87: ")]
+fn the_last_order_names_one_whose_pardon_came_before_a_second_restore() {
+    let last = std::env::var("QUORATE_LAST_RELEASE").expect("it names the last release's binary");
+    let dir = tempfile::tempdir().unwrap();
+    let script = r#"export QUORATE_HOME=home QUORATE_CLUSTER=one/cluster.toml; old=$0 new=$1 at=one; set -e
+        "$old" cluster up --dir one --nodes 1 --shards 1
+        trap '"$new" cluster down --dir $at' EXIT
+        "$old" key generate a.key
+        "$old" committee found twice a.pub --threshold 1 -k a.key -y
+        for next in two three; do
+            [ $at = one ] || "$old" rotation propose twice --pardon lost --approve -k a.key -y
+            "$old" fleet backup --out $at.backup
+            "$old" cluster down --dir $at
+            "$old" cluster restore --from $at.backup --dir $next
+            at=$next QUORATE_CLUSTER=$next/cluster.toml
+            "$old" cluster up --dir $at
+            "$old" fleet close-proving -k one/fleet/operator.key -y --timeout 60s
+        done
+        "$new" cluster down --dir $at; "$new" cluster up --dir $at
+        "$new" fleet finish-upgrade -k one/fleet/operator.key -y 2>&1"#;
+    let said = run("sh", &["-c", script, &last, BINARY], dir.path());
+    assert!(said.contains("after it: twice"), "open bug M87: the review does not name it");
+}

@@ -11,6 +11,6 @@ To let founders sign the restore's id would spare honest ones that step, but it 
 
 **Cost.** On a fleet that was ever restored, each new committee needs one rotation before it pays, and waits out its time lock for it.
 
-**Left.** A committee that was founded again below level 7 is not held. Nor, by reading, is one after most of the fleet was wiped or rolled back with no restore.
+**Left.** A committee that was founded again below level 7 is not held, and `restores::so_it_does_a_committee_that_was_founded_again_below_level_7` is expected to fail. Nothing marks it among those that have pardoned the loss, so the upgrade would have to hold all of them. A wipe or a rollback with no restore is [M112](m112-a-thief-was-paid-after-a-total-wipe.md).
 
 **Test.** `lost_revocations::nor_if_he_sends_the_founding_of_a_committee_that_the_backup_lacks`.

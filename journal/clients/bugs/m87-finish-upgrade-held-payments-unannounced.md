@@ -11,3 +11,4 @@
 **Left.** It sees only what its credential may read, and only each committee's last pardon. So it misses one whose pardon came before a second restore, and names some that will not be held. `sign` does not repeat the list.
 
 **Test.** `the_last_order_names_the_committees_that_it_will_hold_and_a_pardon_before_it_spares_them`, with the binary of 0.8.0.
+`the_last_order_names_one_whose_pardon_came_before_a_second_restore` is expected to fail. What a credential may not read has no such test, since to name it would break that credential's bounds.

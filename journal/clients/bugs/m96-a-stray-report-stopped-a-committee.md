@@ -11,3 +11,4 @@
 **Left.** A committee with safeguards was [still stopped](m111-an-upgrade-held-a-locked-committee-for-good.md). The upgrade holds nothing for one that dropped its safeguards, or removed a reported key, before level 7.
 
 **Test.** `without_safeguards_an_upgrade_or_a_salvage_holds_for_a_lone_report_only_once_its_key_is_removed`, in the simulator's `clearance.rs`.
+`doubts::the_upgrade_holds_for_a_revocation_that_a_rival_cut_short_by_dropping_the_safeguards` is expected to fail.

@@ -32,3 +32,12 @@ From level 7 such a rotation leaves the key's revocation [unfinished](m32-a-thie
 **Left.** If nobody has reported a key as it leaves, the service has only the members' signed word that it is routine. It says `clear`, and the payers' rule above is all that holds. We did not move that rule into the service: each routine removal in a freeze would have to imply a report, and bar the thaw.
 
 **Test.** `every_answer_holds_once_a_reported_key_is_removed_and_until_it_is_revoked_or_pardoned`, in the simulator's `clearance.rs`. It also showed that a certificate lacked the mark of an unfinished revocation, though the feed kept its proof back.
+
+## A key that nobody has reported
+
+`unmarked::so_it_does_in_a_committee_that_has_revoked_another_key` is expected to fail. We judged two cures by reading, and built neither.
+
+| Cure | Fault |
+|---|---|
+| Hold for every key that leaves in a freeze | A committee that revokes one key often replaces honest ones in the same freeze. Their approvals would be held for good in every library, also in chains that 0.8.0 stored |
+| Hold for a key that left before a freeze | Each freeze would hold the unpaid approvals of all who have ever retired |

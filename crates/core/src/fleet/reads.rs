@@ -60,7 +60,10 @@ pub(super) fn answer(
     let Request::Chain { from, limit, times, .. } = **request else {
         let (generation, generation_id) = (view.generation(), view.generation_id());
         // No record shows whether a pardon of the loss came before the last restore or after it.
-        let is_restored = host.settings.stand_ins.earlier.is_some() && committee != Name::fleet();
+        let is_wiped =
+            || view.births().iter().any(|it| it.cause == quorate_protocol::GenerationCause::Wipe);
+        let is_restored =
+            (host.settings.stand_ins.earlier.is_some() || is_wiped()) && committee != Name::fleet();
         let is_in_doubt = host.level >= 7 && (is_restored || view.has_had_reports(&committee));
         let revocation = is_in_doubt.then_some(Revocation::Unknown);
         let view = CommitteeView { epoch, generation, generation_id, revocation };

@@ -34,6 +34,11 @@ impl ShardState {
         self.saved.v6.generations.present.is_none_or(|(_, cause)| cause == GenerationCause::Origin)
     }
 
+    pub(super) fn note_wipe(&mut self) {
+        let cause = self.saved.v6.generations.present.map(|(_, cause)| cause);
+        self.saved.v7.follows_wipe |= cause == Some(GenerationCause::Wipe);
+    }
+
     /// Whether this is generation 0 as releases before 0.9.0 began it, which takes its number to be new.
     ///
     /// It need not be: machines that are set up again from an image make a second first start. So

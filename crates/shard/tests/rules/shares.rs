@@ -205,7 +205,11 @@ struct Littered {
 
 impl Littered {
     fn new(size: usize, room: Room) -> Self {
-        let mut shard = Shard::new("a", 1);
+        Self::of_format(FORMAT, size, room)
+    }
+
+    fn of_format(format: u8, size: usize, room: Room) -> Self {
+        let mut shard = Shard::of_format(format, Limits::default(), config("a", 1));
         let (keys, live) = found_large(&mut shard, size);
         shard.state.set_room(Room { share_bytes: 512 << 10, ..room });
         let mut it = Self { shard, keys, live, hostile: size / 3 };
@@ -286,6 +290,19 @@ fn so_is_a_removal_that_has_yet_to_gather_its_votes() {
     next.members.retain(|member| member.key != it.keys[0].public_key());
     let removal = it.proposal(99, next);
     assert!(it.is_taken(&removal), "the removal is refused for room");
+}
+
+#[test]
+#[should_panic(expected = "open bug H11: ")]
+fn so_it_is_below_level_7() {
+    let mut it = Littered::of_format(6, 100, Room::default());
+    let mut next = it.live.config().clone();
+    next.members.retain(|member| member.key != it.keys[0].public_key());
+    let removal = it.proposal(99, next);
+    if let Err(refusal) = it.shard.run(Request::Propose(removal.into())) {
+        assert!(refusal.to_string().contains("proposal_bytes"), "{refusal}");
+        panic!("open bug H11: {refusal}");
+    }
 }
 
 #[test]

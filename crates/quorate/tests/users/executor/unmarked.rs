@@ -105,3 +105,31 @@ fn every_payer_holds_the_approvals_of_a_key_that_left_in_a_freeze() {
     desk.json("quorate committee history treasury --out chain.json");
     desk.exits(HELD, "quorate verify --approved chain.json loot.json", "left in a freeze");
 }
+
+#[test]
+#[should_panic(expected = "open bug T1: ")]
+fn so_it_does_in_a_committee_that_has_revoked_another_key() {
+    let desk = treasury(ONE_NODE);
+    desk.rotate("--add dana.pub -k dana.key -k carol.key");
+    desk.rotate("--revoke dana.pub -k carol.key");
+    let id = desk.approve("treasury", "loot", "carol bob");
+    for change in ["--freeze -k carol.key", "--remove carol --routine -k carol.key", "--unfreeze"] {
+        desk.rotate(change);
+    }
+    let (code, said) = desk.run(&format!("quorate decision wait treasury {id}"));
+    assert!(code != 0, "open bug T1: the leaver's approval is clear");
+    assert_eq!(code, HELD, "{said}");
+}
+
+#[test]
+#[should_panic(expected = "open bug M32: ")]
+fn an_offline_verifier_holds_while_a_revocation_waits() {
+    let desk = treasury(ONE_NODE);
+    desk.begin_recovery();
+    let id = desk.approve("treasury", "loot", "carol bob");
+    desk.run(&format!("quorate decision certificate treasury {id} --out loot.json"));
+    desk.json("quorate committee history treasury --out chain.json");
+    let (code, said) = desk.run("quorate verify --approved chain.json loot.json");
+    assert!(code != 0, "open bug M32: no file shows the hold");
+    assert_eq!(code, HELD, "{said}");
+}

@@ -121,6 +121,12 @@ impl ShardState {
         self.saved.v6.reporting.elders.all.contains_key(&committee)
     }
 
+    /// Whether it is an elder whose first thaw or pardon is yet to come.
+    pub(super) fn has_had_no_inquiry(&self, committee: Name) -> bool {
+        self.saved.v6.reporting.elders.all.get(&committee) == Some(&false)
+            && self.live_epoch(committee).is_some_and(|live| live.config().pardon.is_none())
+    }
+
     /// At the log's first entry of version 6.
     pub(in crate::state) fn name_elders(&mut self) {
         self.slots.keys().for_each(|name| self.saved.v6.reporting.elders.add(*name));

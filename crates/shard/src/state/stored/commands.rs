@@ -81,4 +81,5 @@ enum Command {
     Abandon(Vec<state::Slot>),
     Part(state::Parting),
     ProposeInPlace(#[serde(with = "V2")] Box<Signed<Proposal>>),
+    Wiped,
 }

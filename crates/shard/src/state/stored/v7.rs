@@ -27,6 +27,8 @@ pub(in crate::state) struct Added {
     /// By the first checkpoint of each cohort that is kept, the last outcome that was archived before it.
     pub archived_before: BTreeMap<crate::state::LogIndex, crate::state::OutcomeNumber>,
     pub merged_dates: crate::state::dates::Merged,
+    /// The shard began on disks that had been emptied, so it may have had a life before.
+    pub follows_wipe: bool,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {
