@@ -24,3 +24,15 @@ The command now says what leads out: delete the list on the nodes that yielded, 
 
 **Tests.** `a_node_that_gives_up_its_timeline_forgets_the_removals_in_it` was expected to fail. It now waits for the list itself, and not for fewer than five refusals, since those go on until the node has caught up.
 `a_timeline_that_is_only_on_a_removed_node_can_be_kept_as_the_command_advises` takes the way out, and `so_it_does_if_only_a_removed_node_has_the_kept_log_of_the_fleet_committee` is expected to fail.
+
+## An abandoned revival
+
+**Found by** a model tester of that fix, on real processes. If the abandoned time had more revivals, the node kept every key of its old list. So it refused true nodes, and let in a key that the kept timeline had replaced.
+
+**Cause.** Orders can arrive after the ledger, so I had kept the old keys until the count of revivals caught up. An abandoned revival never arrives.
+
+**Fix.** That guard is gone, and the list takes the kept keys and count.
+
+**Cost.** If a kept revival is not yet listed in the roster, the dead machine's key is back for the few rounds of gossip until the order comes. The same holds for any node that has missed that order.
+
+**Test.** `a_kept_roster_brings_back_only_its_members_and_outranks_abandoned_revivals`.
