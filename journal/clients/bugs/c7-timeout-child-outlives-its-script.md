@@ -18,4 +18,24 @@ No test kills the executor in the instant between the start and the guard's mess
 **Cost.** One `unsafe` call, `pre_exec`, since `Command::setsid` is not stable. With it each payment forks, where it used `posix_spawn`; the rate was not measured again.
 A program has no terminal, and that of a single payment reads a file, not a pipe.
 
-**Left.** A child that founds a session of its own and loses its parent, as a daemon does, is out of reach. Only a cgroup would hold it, and that needs privileges.
+**Left.** A child that detaches itself is found by [two marks](e46-a-payers-child-outlived-the-executor.md). One that sheds both escapes, and `so_does_one_that_sets_a_lower_limit` is expected to fail.
+
+## A subreaper that was tried
+
+We built a *keeper*, in about 60 lines. The child that a daemon starts leads the session, makes itself a subreaper, and forks the program. It sends the program's status through a pipe, and stays for as long as it has children. To end a program was to kill all below its keeper.
+
+That found the child, and the test above passed. But of the 75 tests of programs, alarms and streams that we ran, one failed and one hung. In both, a program ends its daemon with `kill -9 $PPID`, and that now hit only the keeper.
+We had foreseen this for other signals, which the keeper passed on. But no process can pass on SIGKILL or SIGSTOP. So a payer that halts the executor in this way, as it can under 0.8.0, would count as failed and be run again, and the other payments would go on.
+That would trade a wrong payment that takes a deliberate change of an unused limit for one that takes a common line of shell. We took it out.
+
+By reading, a keeper would also hold a copy of the daemon's memory for as long as its program runs, unless it ran the binary anew for each payment.
+
+Linux gives an orphan to its nearest living ancestor that is a subreaper. So there are only three other places for one, and we judged those by reading.
+
+| Subreaper | Fault |
+|---|---|
+| The program itself | It is dead in this very case. A long-lived one would also gather zombies that it never started |
+| The daemon | It cannot tell whose orphan it has got, so it would kill another payment's transfer or a shared agent. A SIGKILL frees them all |
+| A parent of the daemon | It cannot tell either, and it is then the process that a supervisor kills |
+
+A cgroup or a namespace of process ids has none of these faults, but takes a privilege. A container or a systemd unit gives the executor one.

@@ -21,4 +21,4 @@
 To end a program now reads the limits of each process. A child that resets this limit as well still escapes, as does one that has another service do its work. `a_detached_child_with_no_environment_ends_with_its_failed_payer` was expected to fail, and now passes.
 
 The mark has since become the hard limit too, so to reset it takes a privilege (`so_does_one_that_resets_its_limits_too`). A child that sets a lower one still escapes, and `so_does_one_that_sets_a_lower_limit` is expected to fail.
-A subreaper between the executor and each program would find that child. We did not build it. It would add a process to each payment, and no parent finds a child that has another service do its work.
+A subreaper between the executor and each program finds that child, but [we tried it and took it out](c7-timeout-child-outlives-its-script.md#a-subreaper-that-was-tried).

@@ -32,3 +32,4 @@ That was my whole guess, and both still starved, for two more causes:
 A credential with a rate of 1 gains one request of burst. Such rates are still slow, since a refused request waits behind one poll for each shard. With 20 shards at one request a second, an executor paid after 78 s, and then every 24 s.
 With 64 shards at one a second, or 256 at three, it had paid nothing when those runs ended after 130 s, which is about one pass over its shards. That is slow, and not stuck: in a longer run with 64 shards, two payments came within 190 s and 300 s. Python's feed was not measured. `--committee` follows only one shard.
 `a_refused_read_does_not_wait_behind_idle_polls` shows that wait, and is expected to fail. A line of their own for the polls was not tried.
+By reading, it is not safe. The one line takes half the rate, so two would leave nothing for the payer's last look, which is of no use once it has waited.
