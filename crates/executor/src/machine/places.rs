@@ -151,6 +151,21 @@ fn a_committee_whose_first_payment_was_cut_does_not_pass_one_that_came_later() {
     assert_eq!(places.grant(11), Some(later));
 }
 
+#[test]
+fn a_newcomer_gets_the_next_place_whoever_has_the_turn() {
+    let name = |nth: u64| format!("c{nth}").parse::<Name>().unwrap();
+    for turns in 0..3 {
+        let mut places = Places::new(1);
+        (0..8).for_each(|nth| places.join(name(nth), nth < 2, 0));
+        for _ in 0..turns {
+            let granted = places.grant(NEW_FOR).unwrap();
+            places.free(granted);
+        }
+        places.join(name(8), false, NEW_FOR);
+        assert_eq!(places.grant(NEW_FOR), Some(name(8)), "after {turns} turns");
+    }
+}
+
 /// Nothing tells it from the others, whose first payments all hang.
 #[test]
 #[should_panic(expected = "open bug T12: ")]

@@ -282,6 +282,35 @@ fn no_payment_starts_on_a_read_from_beyond_a_loss_that_the_feed_has_not_told() {
     }
 }
 
+#[test]
+fn no_payment_starts_on_a_read_that_has_outlasted_its_permit() {
+    for (delay, may_start) in [(PATIENCE - 1, true), (PATIENCE + 1, false)] {
+        let mut service = Service { shards: vec![Default::default()], ..Service::default() };
+        let committee = service.found(Temper::Sound);
+        service.approve(committee, 0);
+        let claims = [(service.committees[&committee].approvals[0], true)];
+        let mut machine = Machine::new(Rules::per_payment(1));
+        machine.start(0);
+        machine.handle_page(service.page(0, None, None, 10), |_| true);
+        let (word, mut now, mut has_started) = (service.word(committee).unwrap(), 0, false);
+        while let Some(effect) = machine.poll_effect() {
+            match effect {
+                Effect::Save(_) => machine.handle_saved(Vec::new()),
+                Effect::Ask(_) if now < 10 * PATIENCE => {
+                    now += delay;
+                    machine.handle_time(now);
+                    machine.handle_word(committee, Ok(word));
+                }
+                Effect::Prove(..) => {
+                    machine.handle_proofs(committee, Ok(service.prove(word, &claims)))
+                }
+                other => has_started |= matches!(other, Effect::Start(..)),
+            }
+        }
+        assert_eq!(has_started, may_start);
+    }
+}
+
 /// Otherwise `executor skip` would warn that it may already be paid.
 #[test]
 fn a_line_that_was_never_sent_is_stored_as_unstarted_after_a_freeze_or_a_stop() {
