@@ -1,12 +1,12 @@
 //! Reads that asked to wait for a change.
 
-use crate::Pending;
 use crate::state::ShardState;
+use crate::{Origin, Pending};
 use foldhash::{HashMap, HashMapExt, HashSet};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Subscription};
-use quorate_protocol::{Answer, Cursor, Id, Name, Reply, Request, Subject, Topic};
+use quorate_protocol::{Answer, Cursor, Id, Name, NodeId, Reply, Request, Subject, Topic};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Waiting reads on one shard. Past this, a read is answered with how things stand.
@@ -54,6 +54,11 @@ impl Interest {
 /// A waiter's deadline, and a number that tells it from others.
 type Place = (u64, u64);
 
+/// The node that forwarded it, and that node's name for every copy of it.
+fn forwarded_as(pending: &Pending) -> Option<(NodeId, u64)> {
+    if let Origin::Peer { node, id } = pending.caller.origin { Some((node, id)) } else { None }
+}
+
 /// A place in the events and in the outcomes, before which nothing concerns a waiter.
 #[derive(Clone, Copy)]
 pub(super) struct Quiet {
@@ -87,6 +92,7 @@ impl Quiet {
 pub(super) struct Waiters {
     by_deadline: BTreeMap<Place, (Pending, Vec<Interest>)>,
     by_interest: HashMap<Interest, BTreeSet<Place>>,
+    forwarded: HashMap<(NodeId, u64), Place>,
     /// Waiters on keys make each event cost a lookup per member, and those on outcomes a second
     /// pass, so they are counted.
     on_keys: usize,
@@ -101,6 +107,7 @@ impl Waiters {
         Self {
             by_deadline: BTreeMap::new(),
             by_interest: HashMap::new(),
+            forwarded: HashMap::new(),
             on_keys: 0,
             on_outcomes: 0,
             count: 0,
@@ -110,12 +117,8 @@ impl Waiters {
     }
 
     /// Whether the caller would rather wait than have this answer.
-    pub fn would_wait(
-        &self,
-        now: u64,
-        Pending { caller, request, .. }: &Pending,
-        answer: &Answer,
-    ) -> bool {
+    pub fn would_wait(&self, now: u64, pending: &Pending, answer: &Answer) -> bool {
+        let Pending { caller, request, .. } = pending;
         let is_news = || match answer {
             Ok(Reply::Decision(decision)) => decision.tally.outcome != Outcome::Open,
             Ok(Reply::Proposal(proposal)) => proposal.outcome != Outcome::Open,
@@ -128,16 +131,29 @@ impl Waiters {
         };
         request.wait_ms() > 0
             && now < caller.waits_until()
-            && self.by_deadline.len() < MAX_WAITERS
+            && (self.by_deadline.len() < MAX_WAITERS || self.has_copy_of(pending))
             && !is_news()
             && !Interest::of(request).is_empty()
     }
 
+    /// A node that misses a frame sends all its reads again, and takes the answer to any copy.
+    fn has_copy_of(&self, pending: &Pending) -> bool {
+        let place = forwarded_as(pending).and_then(|it| self.forwarded.get(&it));
+        // A machine that is restored with its memory uses its names again.
+        place.and_then(|it| self.by_deadline.get(it)).is_some_and(|(first, _)| {
+            *first.request == *pending.request && first.request.scope() == pending.request.scope()
+        })
+    }
+
     /// The state must be as the last call of [`Waiters::wake`] saw it.
     pub fn park(&mut self, pending: Pending) {
+        if self.has_copy_of(&pending) {
+            return;
+        }
         let interests = Interest::of(&pending.request);
         let place = (pending.caller.waits_until(), self.count);
         self.count += 1;
+        self.forwarded.extend(forwarded_as(&pending).map(|it| (it, place)));
         for interest in &interests {
             self.counter_of(interest).into_iter().for_each(|count| *count += 1);
             self.by_interest.entry(*interest).or_default().insert(place);
@@ -216,6 +232,9 @@ impl Waiters {
     fn remove(&mut self, place: Place) -> Pending {
         let (pending, interests) =
             self.by_deadline.remove(&place).expect("both tables list each waiter");
+        if let Some(name) = forwarded_as(&pending) {
+            self.forwarded.remove(&name);
+        }
         for interest in &interests {
             self.counter_of(interest).into_iter().for_each(|count| *count -= 1);
             let places = self.by_interest.get_mut(interest);
@@ -228,6 +247,7 @@ impl Waiters {
 
     pub fn drain(&mut self) -> impl Iterator<Item = Pending> + use<> {
         self.by_interest.clear();
+        self.forwarded.clear();
         (self.on_keys, self.on_outcomes) = (0, 0);
         std::mem::take(&mut self.by_deadline).into_values().map(|(pending, _)| pending)
     }

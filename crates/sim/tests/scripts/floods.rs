@@ -146,8 +146,7 @@ fn forwarded_polls_keep_no_other_request_from_its_leader() {
         polls.extend((script.replicas(0)[0] != 0).then(|| (poll, script.decision(0).0)));
     }
     assert_eq!(polls.len(), 2, "node 0 leads one shard");
-    // A frame that is overtaken passes for a lost one. The copies of the polls would then crowd them all out.
-    script.world.keep_frames_in_order();
+    // A frame that is overtaken passes for a lost one, so the polls are sent again. They just fit without their copies.
     script.world.sleep(1000);
     (0..200_000).for_each(|nth| {
         script.world.submit_after(nth / 100, 0, nth, polls[nth as usize % 2].0.clone())
