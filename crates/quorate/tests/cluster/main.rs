@@ -1,5 +1,6 @@
 //! Clusters of real node processes, on real disks and sockets.
 
+mod blank_witnesses;
 mod certificates;
 mod commands;
 mod cutoffs;
