@@ -10,15 +10,15 @@ Most of these tests still passed for a true reason. A later fix had put a second
 | `a-restarts-gap-begins-at-the-last-entry` | The gap of a known loss has no start. A woken leader steps down if both followers have restarted. And a unanimous election drops its tail | Old disks, and one follower at a time. **The patch must keep that tail too,** so it plants two faults. The guard stays, since old logs must replay as they did |
 | `half-the-fleet-may-be-blank`, `empty-founders-are-enough` | No election begins while half of a shard's disks are empty | Two tests of the witness alone |
 | `node-peers-not-recalled` | The same | The founders must also stay silent once they are accepted as empty. `a_founder_that_was_called…` still passes with it, probably since the node itself refuses reads while it knows of later nodes. `founders_that_have_begun_again…` fails with it, but only because a node exits |
-| `a-blank-witness-counts` | The same | Its two tests fail only because the status never advises `--accept-empty`. Their 503 shows nothing, and once accepted those founders may rightly begin again |
+| `a-blank-witness-counts` | The same | Seven founders, of which only one shard's replicas are accepted as empty. With the bug, one test in `blank_witnesses.rs` is told `no_such_committee`, and the other an old epoch. The two in `starts.rs` still fail only by the status's advice |
 | `an-entry-is-dated-by-a-fast-clock` | An open waits until the fast clocks are corrected | A founding, which is dated and does not wait |
 | `a-failed-read-is-a-denial` | A node that reads no segment answers no peer | It fails to read one segment alone |
 | `backup-takes-an-unwritten-history` | A voter that lacks its history is left out anyway | A learner |
 | `a-claim-outranks-the-next-entry` | Peers settle the rivalry, and the foreign end is set aside | The segment before that end is lost |
 | `repair-cannot-name-the-end-of-a-term` | The holder's own claims name that end | It had only accepted the last entry, and loses its vote too |
-| `parked-polls-fill-the-router` | Overtaken frames passed for lost ones. The copies of the polls filled the leader's places, so all were answered within 2.2 s | Frames keep their order, and the test counts the polls |
+| `parked-polls-fill-the-router` | Overtaken frames passed for lost ones. The copies of the polls filled the leader's places, so all were answered within 2.2 s | The copies take no places since [M117's fix](../serving/bugs/m117-resent-polls-fill-a-leaders-places.md), and the test counts the polls |
 | `order-outruns-its-fence` | Probably the wait until the order is stored, in which the fence gets far enough | Slower disks, and a look at the witness as the order is confirmed. The shard itself still comes to no harm |
-| `consensus-forgotten-voter-wins` | Not traced. The script also passes if the winner never yields | Only the test in consensus. The script now has no planted bug |
+| `consensus-forgotten-voter-wins` | `Follower::may_follow`, by which nobody follows a leader of another life that has not admitted it. We tried 11 combinations of the four checks of `is_foreign` in polls, votes and appends. The script failed in just those that lacked both this one and the vote's | The test in consensus. The script catches `a-forgotten-voter-wins-and-is-followed`, which removes both |
 
 ## The simulator
 
