@@ -25,3 +25,5 @@ We reasoned about those four, and built none.
 **Test.** `removal::a_veto_overtakes_a_round_of_dear_enactments_from_many_connections`. Without the fix, the veto comes after all 30. The change to the line of large requests has no test of its own.
 
 **Left.** Each of a thief's connections can still delay a request by 10 ms, or by that request's own price if it is higher.
+With the fix, the tester's first case passed 16 times of 16, each within 0.3 s. But in one run a removal that came with 30 P-256 approvals was `too_late` 3 times of 4, beside 500 connections.
+`a_removal_with_many_approvals…` is its expected failure. A front cannot tell a thief's connections from his victims' when they share a token, so the cure is to withdraw that token.

@@ -92,15 +92,19 @@ async fn a_node_that_is_full_of_held_votes_takes_one_from_another_connection() {
     alice_overtakes(ServerLimits { in_flight: 500, ..Default::default() }, by_made_up_keys()).await;
 }
 
-/// Her veto comes once the line has begun to serve them. Each would hold it up for 0.3 s.
-#[tokio::test]
-async fn a_veto_overtakes_a_round_of_dear_enactments_from_many_connections() {
-    const CONNECTIONS: usize = 30;
+const CONNECTIONS: usize = 30;
+
+fn enactment(approvals: usize) -> Approved {
+    let keys = Vec::from_iter((0..approvals).map(|_| SecretKey::generate(Algorithm::P256)));
+    Approved::by(proposal(&genesis()), &keys)
+}
+
+/// How many of Carol's enactments pass before Alice's `request`, which comes once the line has begun to serve them.
+async fn place_among_enactments(padding: usize, request: Request) -> usize {
     let node = two_tenants(ServerLimits::default()).await;
-    let keys = Vec::from_iter((0..200).map(|_| SecretKey::generate(Algorithm::P256)));
-    let padded = Approved::by(proposal(&genesis()), &keys);
+    let padded = enactment(padding);
     let mut forged = padded.clone();
-    forged.approvals[199].signature = padded.approvals[0].signature.clone();
+    forged.approvals[padding - 1].signature = padded.approvals[0].signature.clone();
     let both = [padded, forged].map(|it| encoded(&Request::Enact(it.into())));
     let mut alice = node.exchange_as(&token("greedy")).await.unwrap();
     let mut carol = Vec::new();
@@ -115,13 +119,24 @@ async fn a_veto_overtakes_a_round_of_dear_enactments_from_many_connections() {
     while node.mock.seen().len() < 2 {
         tokio::time::advance(Duration::from_millis(1)).await;
     }
-    let veto = vote_by(&key(2), Choice::Veto);
-    flood(&mut alice, [sent(&veto)].into_iter()).await;
+    flood(&mut alice, [encoded(&request)].into_iter()).await;
     ticking.abort();
     tokio::time::resume();
     while !alice.codes(1).await.contains_key(&0) {}
-    let place = node.mock.seen().iter().position(|it| *it == Request::Vote(veto.clone()));
-    assert!(place.unwrap() < CONNECTIONS / 3, "{place:?}");
+    node.mock.seen().iter().position(|it| *it == request).unwrap()
+}
+
+#[tokio::test]
+async fn a_veto_overtakes_a_round_of_dear_enactments_from_many_connections() {
+    let place = place_among_enactments(200, Request::Vote(vote_by(&key(2), Choice::Veto))).await;
+    assert!(place < CONNECTIONS / 3, "{place}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug M119: ")]
+async fn a_removal_with_many_approvals_does_not_wait_for_each_of_its_thiefs_connections() {
+    let place = place_among_enactments(50, Request::Enact(enactment(110).into())).await;
+    assert!(place < CONNECTIONS, "open bug M119: it came after all {place}");
 }
 
 #[tokio::test]
