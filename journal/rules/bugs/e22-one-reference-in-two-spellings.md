@@ -47,9 +47,17 @@ An index table now has one byte after its header. A table without it lacks the a
 | List the decision under the plain reference's own key | It would save a look. But the index keeps one record for each key, so the two spellings would hide each other |
 | Look only if the reference is not ASCII | 0.8.0 took `w-4` with a blank U+2800, and the Kelvin sign for `K` |
 
-**Cost.** Each node reads its archive of references once, at its first start after 0.8.0, as after a restore. If that node leads meanwhile, opens and reads by reference wait, and on a nearly full disk they wait for room.
+**Cost.** Each node reads its archive of references once, at its first start after 0.8.0, as after a restore. If that node leads meanwhile, opens and reads by reference wait.
 Every open with a reference takes two looks at the index in place of one, also one that follows a recent rejection. [One look](../references.md#where-to-look) takes 2 to 4 µs from the page cache. We measured neither cost anew.
 
 **Left.** A leader that still runs 0.8.0 makes no such search.
 
 **Tests.** `so_does_one_that_was_stored_with_a_selector_or_in_any_other_spelling`, whose first case was expected to fail, and `a_later_rejection_of_one_spelling_hides_no_approval_of_another`. Both failed before. The store has `the_tables_of_an_earlier_release_are_made_again_with_every_name`.
+
+### What remaking the index broke
+
+A model tester found two stalls of that first start, on real processes. No release has them.
+
+On a disk below its reserve, the old tables were deleted and no new one was written, so reads by reference got `busy`. An index that replaces old tables may now be written there too, since it takes about the room that those freed. `so_they_are_on_a_low_disk_since_they_free_as_much_room` failed before. A node that restarts before it is done forgets this, and waits for room.
+
+If a block of the archive has no good copy, the index cannot be made. All of that shard's opens and reads by reference then wait for its repair, where 0.8.0 went on with its old tables. That stays, since the block may hold another spelling of any reference. To go back to 0.8.0 does not help, so finish repairs before the upgrade.

@@ -39,7 +39,11 @@ pub enum Task {
 }
 
 pub enum Outcome {
-    Loaded(Vec<Arc<Table>>),
+    Loaded {
+        tables: Vec<Arc<Table>>,
+        /// It has removed tables of an earlier release.
+        has_freed_room: bool,
+    },
     Scanned(Scanned),
     Flushed(Table),
     Merging(Box<Merge>),
@@ -77,11 +81,15 @@ impl Work {
                         && tables.iter().all(|it| it.header.file_name(group) != **name)
                 };
                 let garbage = Vec::from_iter(names.iter().filter(is_garbage));
+                let has_freed_room = garbage.iter().any(|name| {
+                    parse_file_name(name).is_some_and(|[owner, ..]| owner == group)
+                        && Table::open(disk, format!("{dir}/{name}")).is_ok_and(|it| !it.is_current)
+                });
                 garbage.iter().try_for_each(|name| disk.remove(&format!("{dir}/{name}")))?;
                 if !garbage.is_empty() {
                     disk.sync_dir(&dir)?;
                 }
-                Ok(Outcome::Loaded(tables))
+                Ok(Outcome::Loaded { tables, has_freed_room })
             }
             Task::Scan { archive, after, bytes, namings, salt, fresh } => {
                 let mut scanned = scan(&archive, after, bytes, |key, value, entries| {

@@ -80,6 +80,8 @@ struct Loaded {
     /// It has every record of the checkpoints up to here.
     complete_through: Option<u64>,
     is_far_behind: bool,
+    /// It takes the place of an earlier release's tables, so a low disk has room until it is complete.
+    has_freed_room: bool,
     /// The newest last. A large one must not keep small tables from being merged meanwhile.
     merges: Vec<Merge>,
     is_planned: bool,
@@ -187,6 +189,7 @@ impl Store {
             self.indexes.unload(group, false);
         }
         let (newest, stored) = (self.checkpoint_index(group), self.stored_checkpoint_index(group));
+        let may_flush = leeway.may_write || self.may_take_back_room(group);
         let (staged, durable) = (self.staged(), self.durable());
         let Upkeep { wish, loaded, is_trusted, .. } = self.indexes.groups.get_mut(&group)?;
         let Some(loaded) = loaded else {
@@ -197,7 +200,7 @@ impl Store {
         if *fresh_bytes >= wish.table_bytes
             && Some(next.through) <= stored
             && *durable_at.get_or_insert(staged) <= durable
-            && leeway.may_write
+            && may_flush
         {
             return Some(Task::Flush(*next, index.fresh.clone()));
         }
@@ -220,6 +223,13 @@ impl Store {
         }
         self.plan_merge(group);
         self.indexes.loaded(group)?.merges.pop().map(|merge| Task::Merge(merge.into()))
+    }
+
+    fn may_take_back_room(&self, group: GroupId) -> bool {
+        self.indexes.sound(group).is_some_and(|it| {
+            let fits = |free| bytes_for(it.index.fresh.len() as u64) < free / 2;
+            it.has_freed_room && it.complete_through.is_none() && self.free_bytes().is_ok_and(fits)
+        })
     }
 
     fn plan_merge(&mut self, group: GroupId) {
@@ -256,7 +266,7 @@ impl Store {
             return crate::unless_damaged(result).map(drop);
         };
         match (result, &mut upkeep.loaded) {
-            (Ok(Outcome::Loaded(tables)), loaded) => {
+            (Ok(Outcome::Loaded { tables, has_freed_room }), loaded) => {
                 self.indexes.loads += 1;
                 let drawn =
                     xxh3_64_with_seed(&self.indexes.loads.to_le_bytes(), self.options.opening);
@@ -267,7 +277,7 @@ impl Store {
                     Header::new(salt, after, after, 0),
                 );
                 (*loaded, upkeep.is_trusted) =
-                    (Some(Loaded { index, next, ..Loaded::default() }), true);
+                    (Some(Loaded { index, next, has_freed_room, ..Loaded::default() }), true);
             }
             (Ok(outcome), loaded) => {
                 loaded.as_mut().expect("an unload voids the job").take(outcome, goal)
@@ -289,7 +299,7 @@ impl Store {
 impl Loaded {
     fn take(&mut self, outcome: Outcome, goal: Option<u64>) {
         match outcome {
-            Outcome::Loaded(_) => unreachable!("it replaces this"),
+            Outcome::Loaded { .. } => unreachable!("it replaces this"),
             Outcome::Scanned(Scanned { fresh, bytes, last, has_reached_end }) => {
                 (self.index.fresh, self.fresh_bytes) = (fresh.into(), self.fresh_bytes + bytes);
                 if let Some(last) = last {

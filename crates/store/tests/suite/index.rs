@@ -26,6 +26,7 @@ struct Node {
     store: Store,
     now_ms: u64,
     retention_ms: Option<u64>,
+    is_low: bool,
 }
 
 impl Node {
@@ -35,7 +36,7 @@ impl Node {
         let wish =
             IndexWish { namings: &[naming], after: 0, table_bytes: 3000, takes_as_whole: false };
         store.want_index(GROUP, wish);
-        Self { disk, store, now_ms: 0, retention_ms }
+        Self { disk, store, now_ms: 0, retention_ms, is_low: false }
     }
 
     fn new(seed: u64) -> Self {
@@ -52,7 +53,7 @@ impl Node {
         for jobs in 0.. {
             self.store.flush()?;
             self.now_ms += 100;
-            let leeway = Leeway { now_ms: self.now_ms, may_write: true, may_merge: true };
+            let leeway = Leeway { now_ms: self.now_ms, may_write: !self.is_low, may_merge: true };
             let Some((job, _)) = self.store.take_indexing(leeway) else { return Ok(jobs) };
             self.store.finish(job.run())?;
         }
@@ -116,6 +117,15 @@ fn the_latest_record_of_each_name_is_found_in_few_tables_that_a_restart_keeps() 
 /// An earlier release wrote nothing after a table's header, and gave each record only one name.
 #[test]
 fn the_tables_of_an_earlier_release_are_made_again_with_every_name() {
+    upgrade_with_old_tables(false);
+}
+
+#[test]
+fn so_they_are_on_a_low_disk_since_they_free_as_much_room() {
+    upgrade_with_old_tables(true);
+}
+
+fn upgrade_with_old_tables(is_low: bool) {
     const SECOND: u64 = 1 << 50;
     let mut node = Node::new(1);
     node.live(20, recurring).unwrap();
@@ -128,7 +138,7 @@ fn the_tables_of_an_earlier_release_are_made_again_with_every_name() {
         page[..8].copy_from_slice(&sum.to_le_bytes());
         file.write_at(0, &page).and_then(|()| file.sync()).unwrap();
     }
-    let mut node = node.restart();
+    let mut node = Node { is_low, ..node.restart() };
     let namings: &[Naming] = &[naming, |key, value| {
         naming(key, &(SECOND + u64::from_le_bytes(*value.first_chunk()?)).to_le_bytes())
     }];
