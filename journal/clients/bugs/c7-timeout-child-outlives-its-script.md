@@ -38,4 +38,5 @@ Linux gives an orphan to its nearest living ancestor that is a subreaper. So the
 | The daemon | It cannot tell whose orphan it has got, so it would kill another payment's transfer or a shared agent. A SIGKILL frees them all |
 | A parent of the daemon | It cannot tell either, and it is then the process that a supervisor kills |
 
-A cgroup or a namespace of process ids has none of these faults, but takes a privilege. A container or a systemd unit gives the executor one.
+This is no proof that no fix exists. A second reader named two cures that we have not tried. The daemon can see its keeper killed or stopped, and could do the same to itself. And each program could have a namespace of process ids, which takes no privilege where user namespaces are allowed.
+A container or a systemd unit already ends every child with the executor.
