@@ -328,8 +328,6 @@ class Record:
     backups: list[Backup] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
-    holds_for_leavers: bool = True
-    """Only old samples are from builds in which the removal of a reported key held nothing."""
 
     @staticmethod
     def load(path: Path) -> "Record":

@@ -28,7 +28,6 @@ from quorate_audit.record import Record
 def told(sample: str, *lies: Lie) -> set[Rule]:
     """The rules that are broken once these lies are in the sample."""
     record = Record.load(Path(__file__).with_name("samples") / f"{sample}.jsonl.xz")
-    record.holds_for_leavers = sample == thefts.SAMPLE
     history = History(record)
     for lie in lies:
         lie(history)

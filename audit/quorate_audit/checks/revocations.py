@@ -61,9 +61,7 @@ class Revocations:
         losses = self._history.upsets(live["committee"], *kinds)
         causes = (
             each.item.acknowledged.call
-            if self._history.record.holds_for_leavers
-            and each.item.acknowledged
-            and self._has_only_removed(live, each)
+            if each.item.acknowledged and self._has_only_removed(live, each)
             else each.shown
             for each in self._left_by(live)
         )

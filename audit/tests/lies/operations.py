@@ -2,7 +2,7 @@
 
 from quorate_audit.checks.history import History
 from quorate_audit.checks.rules import Rule
-from quorate_audit.record import HELD, Command
+from quorate_audit.record import Command
 
 from . import breaks, done
 
@@ -12,9 +12,10 @@ SAMPLE = "operations"
 @breaks(Rule.NO_PAY_FROZEN, SAMPLE)
 def executor_misses_a_freeze(history: History) -> None:
     lives = history.record.executions
-    frozen = next(life for life in lives if life.exit_code == HELD)
-    line = lives[-1].lines[0]
-    frozen.lines.append(line | {"live_epoch": line["epoch"]})
+    # Only the life after the killed one lies wholly within the freeze.
+    killed = next(place for place, life in enumerate(lives) if life.exit_code is None)
+    frozen, thawed = lives[killed + 1 : killed + 3]
+    frozen.lines += [line | {"live_epoch": line["epoch"]} for line in thawed.lines]
 
 
 @breaks(Rule.HOLD_KEPT, SAMPLE)
