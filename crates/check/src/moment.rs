@@ -37,6 +37,8 @@ pub(crate) struct Circumstances {
     pub horizons: Vec<(Micros, Micros)>,
     /// An order to raise the level has been sent.
     pub may_have_risen: bool,
+    /// Since then, every node has been known to have the new level.
+    pub risen_at: Option<Micros>,
 }
 
 impl Circumstances {
@@ -58,6 +60,7 @@ impl Circumstances {
             retention: self.retention,
             horizons: &self.horizons,
             may_have_risen: self.may_have_risen,
+            risen_at: self.risen_at,
         }
     }
 }
@@ -71,6 +74,7 @@ pub(crate) struct Moment<'a> {
     pub retention: Option<Micros>,
     pub horizons: &'a [(Micros, Micros)],
     pub may_have_risen: bool,
+    pub risen_at: Option<Micros>,
 }
 
 impl Moment<'_> {
@@ -88,6 +92,13 @@ impl Moment<'_> {
         self.header.first_level == 6
             && !self.may_have_risen
             && !self.upset_since(Upset::FleetLoss, 0)
+    }
+
+    /// Whether the shard may have entered level 7 after `time`.
+    pub fn may_have_risen_since(&self, time: Micros) -> bool {
+        self.header.first_level < 7
+            && self.may_have_risen
+            && self.risen_at.is_none_or(|at| time <= at)
     }
 
     /// Whether most of the shard has restarted, with or without its disks.

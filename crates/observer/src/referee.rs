@@ -69,6 +69,12 @@ impl Referee {
         self.observer.sending(at, request, is_forged)
     }
 
+    /// See [`Checker::note_levels`].
+    pub fn note_levels(&mut self, now_ms: Millis, have_all_risen: bool) {
+        let at = self.tick(now_ms);
+        self.checker.note_levels(at, have_all_risen);
+    }
+
     /// See [`Observer::recall_stop`].
     pub fn recall_stop(&mut self, now_ms: Millis, epoch: &quorate_protocol::Epoch) {
         let at = self.tick(now_ms);

@@ -170,8 +170,9 @@ impl Committee {
 
     /// Whether `report` may hold the approvals though no quorum was seen to accuse its key.
     fn may_hold(&self, live: &Epoch, report: &Report, moment: &Moment) -> bool {
-        let is_in_doubt = moment.upset_since(Upset::Loss, self.reports.first_sent[report])
-            || moment.header.first_level < 7 && moment.may_have_risen;
+        let sent = self.reports.first_sent[report];
+        let is_in_doubt =
+            moment.upset_since(Upset::Loss, sent) || moment.may_have_risen_since(sent);
         let mut all = self.reports.signed.iter().chain(&self.reports.implied);
         self.has_demoted(live, report)
             || is_in_doubt
@@ -227,11 +228,13 @@ impl Committee {
         })
     }
 
-    /// Whether a rotation since the pardon that `report` names has taken a power from its key.
+    /// Whether a rotation since the pardon that `report` names has taken a power from its key, and may
+    /// have found it standing.
     fn has_demoted(&self, live: &Epoch, report: &Report) -> bool {
         let epochs = std::iter::successors(self.parent_of(live), |it| self.parent_of(it));
         let mut after = live.powers_of(report.stolen);
-        epochs.take_while(|it| it.number >= report.since).any(|parent| {
+        let first = report.since.max(self.chain.reported_by(self.reports.first_sent[report]));
+        epochs.take_while(|it| it.number >= first).any(|parent| {
             let before = parent.powers_of(report.stolen);
             std::iter::zip(before, std::mem::replace(&mut after, before))
                 .any(|(had, has)| had && !has)

@@ -119,3 +119,34 @@ fn after_a_loss_only_reports_that_may_be_a_quorums_excuse_a_hold() {
     story.propose("", 7, 2, &next, open()).upset(Upset::Loss);
     shown(&story, story.now + 1, Some(Frozen)).passes();
 }
+
+#[test]
+fn a_report_that_follows_its_keys_removal_excuses_no_hold() {
+    let mut story = approved_under(&epoch(1, &[1, 2, THIEF], 1, 2));
+    story.rotate(5, &epoch(2, &[1, 2], 1, 2), &[1, 2]);
+    let report = Report { since: 1, pardon: None, reporter: 1, stolen: THIEF };
+    has_only(story.add(Fact::Reporting(report)), Clear);
+}
+
+#[test]
+fn an_upgrade_excuses_a_hold_only_for_reports_that_were_sent_before_it() {
+    let lock = Safeguards {
+        rotation_delay: 100 * SECOND,
+        veto_threshold: 1,
+        guardians: Vec::new(),
+        recovery_threshold: 0,
+        recovery_delay: 0,
+    };
+    let first = Epoch { safeguards: Some(lock.into()), ..epoch(1, &[1, 2, THIEF], 1, 2) };
+    let next = Epoch { revoked: vec![THIEF], ..epoch(2, &[1, 2], 1, 2) };
+    let mut story = approved_under(&first);
+    let before = story.now;
+    for (item, by) in [(5, 1), (7, 2)] {
+        let (outcome, votes) = (Outcome::Open, Default::default());
+        let open = Answer::Proposal { next: next.hash, outcome, tally: None, votes };
+        story.propose("", item, by, &next, open);
+    }
+    let held = shown(&story, story.now + 1, Some(Frozen));
+    assert!(held.passes_with_an_upgrade(story.now));
+    assert!(!held.passes_with_an_upgrade(before));
+}
