@@ -11,3 +11,4 @@
 **Test.** `full_disks::a_leader_with_no_room_for_votes_hands_over_to_a_low_disk_that_has_some`.
 
 **Left.** Replicas tell that only from level 7. Before it, a leader that guessed would pass the shard round for as long as all were full.
+`full_disks::so_it_does_below_level_7` is expected to fail.

@@ -11,7 +11,11 @@ use quorate_store::{Disk, SimDisk};
 const MIB: u64 = 1 << 20;
 
 fn keeping(retention_ms: u64) -> (Script, [NodeId; 3]) {
-    let mut scenario = Scenario { retention_ms: Some(retention_ms), ..Scenario::calm(3, 3, 1) };
+    keeping_in(Scenario::calm(3, 3, 1), retention_ms)
+}
+
+fn keeping_in(scenario: Scenario, retention_ms: u64) -> (Script, [NodeId; 3]) {
+    let mut scenario = Scenario { retention_ms: Some(retention_ms), ..scenario };
     (scenario.tuning.checkpoint_ms, scenario.tuning.disk_reserve_bytes) = (1000, 2 * MIB);
     scenario.tuning.segment_bytes = 16 * MIB;
     let mut script = Script::new(scenario);
@@ -185,6 +189,23 @@ fn a_leader_with_no_room_for_votes_hands_over_to_a_low_disk_that_has_some() {
     script.set_room(leader, 3 * MIB / 4);
     script.world.sleep(2000);
     assert_eq!(script.send(leader, item.vote(Choice::Approve)), Ok(Outcome::Approved));
+}
+
+#[test]
+#[should_panic(expected = "open bug M73: ")]
+fn so_it_does_below_level_7() {
+    let first_level = quorate_protocol::fleet::OLDEST_LEVEL;
+    let (mut script, nodes @ [leader, ..]) =
+        keeping_in(Scenario { first_level, ..Scenario::calm(3, 3, 1) }, 40_000);
+    let item = script.open(leader, 60_000);
+    nodes[1..].iter().for_each(|node| script.set_room(*node, 7 * MIB / 4));
+    script.world.sleep(1000);
+    script.set_room(leader, 3 * MIB / 4);
+    script.world.sleep(2000);
+    let answer = script.world.call(leader, item.vote(Choice::Approve));
+    let is_refused = matches!(answer, Err(Failure::Unknown(Unknown::DiskFull { .. })));
+    assert!(!is_refused, "open bug M73: the vote is refused");
+    assert_eq!(script.outcome(leader, &item), Ok(Outcome::Approved));
 }
 
 #[test]
