@@ -174,6 +174,17 @@ fn a_loss_may_take_votes_and_items() {
 }
 
 #[test]
+fn a_decision_stays_open_without_its_certificate_only_if_it_was_open_before_a_loss() {
+    let unproved = |mut story: Story, kind| {
+        story.upset(kind).ask("", Ask::Certificate(ITEM), GONE).read(ITEM, shown(Open, &[])).clone()
+    };
+    unproved(pending(), Loss).passes();
+    unproved(pending(), Loss).ask("", Ask::Certificate(ITEM), shown(Open, &[])).breaks(F);
+    pending().upset(Restart).ask("", Ask::Certificate(ITEM), GONE).breaks(Durability);
+    pending().upset(Loss).read(ITEM, GONE).read(ITEM, shown(Open, &[])).breaks(F);
+}
+
+#[test]
 fn only_a_loss_takes_a_certificate_and_leaves_the_outcome() {
     let read = |kind| {
         let mut story = approved().upset(kind).read(ITEM, shown(Approved, &[1, 2])).clone();

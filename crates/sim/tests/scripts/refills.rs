@@ -182,6 +182,25 @@ fn history_that_no_replica_has_reads_interrupted_and_holds_nobody_back() {
     assert_ne!(script.outcome(1, &last), Err(Refusal::NoSuchItem));
 }
 
+/// The checkpoint has the decision, and only the log had its request.
+#[test]
+fn an_open_decision_outlives_a_lost_history_without_its_certificate() {
+    let (mut script, _) = with_history(3, 3, 0);
+    let item = script.open(0, crate::items::DAY_MS);
+    script.add_history(0, 100);
+    script.world.sleep(5000);
+    assert_eq!(script.certify(0, &item), Ok(Outcome::Open));
+    script.world.lost_pieces = 1.0;
+    script.leave_the_history_on_a_dead_node();
+    script.world.lost_pieces = 0.0;
+    script.replace_disk(0);
+    (0..3).for_each(|node| _ = script.await_standing(node, None));
+    assert_eq!(script.certify(1, &item), Err(Refusal::Interrupted));
+    assert_eq!(script.outcome(1, &item), Ok(Outcome::Open));
+    assert_eq!(script.send(1, item.vote(Choice::Approve)), Ok(Outcome::Approved));
+    assert_eq!(script.certify(1, &item), Err(Refusal::Interrupted));
+}
+
 /// That gap would also end later with each checkpoint, and bar every export for good.
 #[test]
 fn a_lost_history_is_not_taken_for_a_trim() {
