@@ -101,7 +101,10 @@ impl Node {
         }
         assert!(node.core.metrics().ready);
         // With no peer to refill it, a store that was set aside would just look empty.
-        assert_eq!(desk.ok("LC_ALL=C ls -I owner.copy data"), "log\nowner\nwitness\n");
+        assert_eq!(
+            desk.ok("LC_ALL=C ls -I owner.copy -I 'id-*' -I spare data"),
+            "log\nowner\nwitness\n"
+        );
         node
     }
 

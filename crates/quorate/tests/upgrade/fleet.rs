@@ -39,6 +39,9 @@ pub struct Recorded {
     /// Committees that reports have frozen. The same.
     #[serde(default)]
     pub reporting: Vec<Value>,
+    /// Committees that an unfinished revocation holds. Versions before 7 have none.
+    #[serde(default)]
+    pub revoking: Vec<Value>,
     pub key_owners: BTreeMap<NodeId, String>,
     stopped_ms: Millis,
 }

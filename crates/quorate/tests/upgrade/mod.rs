@@ -5,8 +5,9 @@
 //! checkpoint and in the log after it. Version 2 adds time locks, recoveries, the feed and the new orders,
 //! version 3 references, version 4 the hold on them, and version 5 the last events. In version 6 the
 //! rebuilds kept a survivor's log, a node was drained and revived, and committees have rules and reports.
+//! Version 7 adds unfinished revocations.
 //!
-//! `examples/fleet_fixture.rs` made versions 2 to 5 on releases 0.2.0 to 0.5.0, and version 6 on 0.8.0.
+//! `examples/fleet_fixture.rs` made versions 2 to 5 on releases 0.2.0 to 0.5.0, 6 on 0.8.0, and 7 on 0.9.0.
 //! Version 1 is by the same program as it stood at commit 573e66b, in `fixtures/v1-fleet/made-by.rs`, on release 0.1.0.
 
 mod fleet;
@@ -16,7 +17,9 @@ mod rules_and_reports;
 use fleet::{Fleet, key_of};
 use quorate_crypto::{Algorithm, BulkVerifier, SecretKey};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
-use quorate_protocol::reply::{Cast, CommitteeView, DecisionView, Outcome, ProposalView};
+use quorate_protocol::reply::{
+    Cast, CommitteeView, DecisionView, Outcome, ProposalView, Revocation,
+};
 use quorate_protocol::stream::{FeedQuery, Selection};
 use quorate_protocol::{
     Choice, Epoch, Failure, Id, Member, Name, Nonce, Open, Payload, Refusal, Reply, Request,
@@ -27,7 +30,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use std::sync::Arc;
 
-const VERSIONS: [u32; 6] = [1, 2, 3, 4, 5, 6];
+const VERSIONS: [u32; 7] = [1, 2, 3, 4, 5, 6, 7];
 
 /// What has become of the items that were open when the fixture was made.
 #[derive(Clone, Copy, PartialEq)]
@@ -127,7 +130,18 @@ impl Fleet {
             self.check_unlisted(committee);
         }
         self.check_rules_and_reports();
+        recorded.revoking.iter().for_each(|it| self.check_hold(it));
         (0..).zip(&recorded.feeds).for_each(|(shard, feed)| self.check_numbers(shard, feed));
+    }
+
+    /// No epoch shows why its one approval is held.
+    fn check_hold(&mut self, recorded: &Value) {
+        let committee = parse(&recorded["name"]);
+        assert_eq!(self.live(committee).revocation, Some(Revocation::Unfinished));
+        let (decisions, proposals) = self.history(committee);
+        assert_says(json!(decisions), &recorded["decisions"]);
+        assert_says(json!(proposals), &recorded["proposals"]);
+        assert!(decisions[0].tally.outcome == Outcome::Approved && !decisions[0].tally.may_act());
     }
 
     /// Each outcome must keep its number, since executors have saved bookmarks.
@@ -406,7 +420,7 @@ fn every_disk_in_turn_is_wiped_and_refilled_from_the_others() {
 /// The others on the rebuilt shards have rotated or were founded since, some before the last restart.
 #[test]
 fn references_stay_held_for_just_those_committees_that_were_held() {
-    for mut fleet in [4, 5, 6].map(Fleet::unpack) {
+    for mut fleet in [4, 5, 6, 7].map(Fleet::unpack) {
         let held = fleet.recorded.held.clone();
         let others = fleet.recorded.committees.iter().map(|it| parse(&it["name"]));
         let all = Vec::from_iter(others.chain(held.clone()));

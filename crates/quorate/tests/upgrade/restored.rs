@@ -2,7 +2,7 @@
 //!
 //! The orders of version 4 name no restore, and its log notes no hold. Version 5 has both, a checkpoint
 //! with the hold, a freeze that names a key, and an executor that has paid and was rewound.
-//! Version 6 is only a node, with what a restore now adds: proved births, and reports that may be lost.
+//! Versions 6 and 7 are only a node, with what a restore now adds: proved births, and reports that may be lost.
 
 use crate::desk::Desk;
 use crate::{FIXTURE, Node, exported, key, name};
@@ -184,8 +184,11 @@ fn a_freeze_of_version_5_still_names_the_key_that_bars_a_thaw() {
 }
 
 #[test]
-fn a_node_of_version_6_keeps_its_proved_epoch_and_who_has_yet_to_pardon_the_loss() {
-    let desk = unpack(6);
+fn a_node_of_version_6_or_7_keeps_its_proved_epoch_and_who_has_yet_to_pardon_the_loss() {
+    [6, 7].map(unpack).into_iter().for_each(check_proofs_and_pardons);
+}
+
+fn check_proofs_and_pardons(desk: Desk) {
     let mut node = Node::start_at(&desk, time(&desk, "stopped") + DAY_MS);
     for _ in 0..2 {
         for (text, epochs, unsettled) in [("thawed", 3, vec![]), ("frozen", 2, vec![Suspect::LOST])]

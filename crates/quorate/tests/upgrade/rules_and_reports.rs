@@ -31,7 +31,10 @@ impl Fleet {
 
 #[test]
 fn the_votes_of_a_passkey_and_a_wallet_still_count_for_their_clause() {
-    let mut fleet = Fleet::unpack(6);
+    [6, 7].map(Fleet::unpack).into_iter().for_each(check_clauses);
+}
+
+fn check_clauses(mut fleet: Fleet) {
     fleet.restart_all();
     assert_eq!(fleet.recorded.ruled.len(), 2);
     for recorded in &fleet.recorded.clone().ruled {
@@ -52,7 +55,10 @@ fn the_votes_of_a_passkey_and_a_wallet_still_count_for_their_clause() {
 
 #[test]
 fn a_thaw_must_still_settle_each_report() {
-    let mut fleet = Fleet::unpack(6);
+    [6, 7].map(Fleet::unpack).into_iter().for_each(check_thaws);
+}
+
+fn check_thaws(mut fleet: Fleet) {
     fleet.restart_all();
     assert_eq!(fleet.recorded.reporting.len(), 2);
     for recorded in &fleet.recorded.clone().reporting {

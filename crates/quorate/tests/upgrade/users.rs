@@ -1,5 +1,5 @@
-//! The files that users of release 0.8.0 keep: a plan, an export of two committees, chosen pins, an
-//! executor's state of format 7, a watch that owes a report's alarm, and a backup.
+//! The files that users of releases 0.8.0 and 0.9.0 keep: a plan, an export of two committees, chosen pins, an
+//! executor's state of format 7 or 8, a watch that owes a report's alarm, and a backup.
 
 use crate::desk::Desk;
 use crate::restored::{restore, time};
@@ -8,16 +8,22 @@ use quorate_node::config::read_json;
 use quorate_protocol::proof::Chain;
 use quorate_protocol::{Reply, Request};
 
-fn unpack() -> Desk {
+const VERSIONS: [u32; 2] = [6, 7];
+
+fn unpack(version: u32) -> Desk {
     let desk = Desk::new();
-    desk.ok(&format!("tar xJf '{FIXTURE}/../v6-users/files.tar.xz' --no-same-owner"));
+    desk.ok(&format!("tar xJf '{FIXTURE}/../v{version}-users/files.tar.xz' --no-same-owner"));
     desk
 }
 
 #[test]
 fn its_directory_opens_with_the_freeze_that_a_report_made() {
-    assert!(opens_its_directory(&unpack()));
-    let desk = unpack();
+    VERSIONS.into_iter().for_each(check_directory);
+}
+
+fn check_directory(version: u32) {
+    assert!(opens_its_directory(&unpack(version)));
+    let desk = unpack(version);
     let read = Request::Chain { committee: name("vault"), from: 1, limit: 9, times: true };
     let Reply::Chain(chain) = Node::start_at(&desk, time(&desk, "stopped")).ask(read) else {
         panic!()
@@ -28,7 +34,10 @@ fn its_directory_opens_with_the_freeze_that_a_report_made() {
 
 #[test]
 fn its_export_gives_the_same_spreadsheet_and_its_plan_the_same_geneses() {
-    let desk = unpack();
+    VERSIONS.map(unpack).into_iter().for_each(check_export_and_plan);
+}
+
+fn check_export_and_plan(desk: Desk) {
     desk.ok("quorate verify -c cluster.toml audit.jsonl --csv again.csv");
     assert_eq!(desk.read("again.csv"), desk.read("audit.csv"));
     desk.ok("QUORATE_HOME=new quorate committee pin plan.json -c cluster.toml --yes");
@@ -40,7 +49,10 @@ fn its_export_gives_the_same_spreadsheet_and_its_plan_the_same_geneses() {
 
 #[test]
 fn its_executor_needs_no_genesis_and_keeps_its_orders_and_its_watch_the_report() {
-    let desk = unpack();
+    VERSIONS.map(unpack).into_iter().for_each(check_executor_and_watch);
+}
+
+fn check_executor_and_watch(desk: Desk) {
     let quorate = restore(&desk);
     let id = |payment: &str| desk.read(&format!("{payment}.id")).trim().to_owned();
     let pay =
