@@ -2,6 +2,10 @@
 
 > The locked dependencies, checked against known advisories.
 
+## At 0.9.0
+
+The newest database that we could get is still `4aa6f0f06`. At `948f1f38`, the lock files had gained only `tinyvec` and `unicode-normalization` since 0.8.0, and no advisory names either. `cargo audit` was not run again, nor were `npm audit` and `pip-audit`.
+
 ## At 0.8.0
 
 `cargo audit` 0.22.1 ran on all four lock files, against the [RustSec database](https://github.com/rustsec/advisory-db) at commit `4aa6f0f06` of 2027-01-01, which has 1,729 advisories.

@@ -54,3 +54,9 @@ They are recorded apart from the others, whose tests open decisions with no rule
 `v6-users` has the files outside the nodes, and `v6-restored` a restored node. Not in any fixture of version 6: a rebuild with no survivor, a timeline that was set aside, and a queue of webhooks.
 
 Each fleet of versions 1 to 5 has 8 open decisions and 8 open proposals, and from version 2 on, one more that waits. `v5-open` has all three as 0.7.0 left them.
+
+## Version 7
+
+`v7-fleet`, `v7-users` and `v7-restored` tell the same stories. The fleet adds approvals that are held by a vetoed revocation, and by the removal of a reported key.
+Our first fleet was at level 6 by mistake, since a bare core begins at the oldest level. Only the test of those holds showed that. The example now orders the newest level first.
+Not in any fixture of version 7: an abandoned timeline, a checkpoint that was taken while proving was open, and a log that changes its level in the middle of its items.

@@ -19,12 +19,16 @@ Most of these tests still passed for a true reason. A later fix had put a second
 | `parked-polls-fill-the-router` | Overtaken frames passed for lost ones. The copies of the polls filled the leader's places, so all were answered within 2.2 s | The copies take no places since [M117's fix](../serving/bugs/m117-resent-polls-fill-a-leaders-places.md), and the test counts the polls |
 | `order-outruns-its-fence` | Probably the wait until the order is stored, in which the fence gets far enough | Slower disks, and a look at the witness as the order is confirmed. The shard itself still comes to no harm |
 | `consensus-forgotten-voter-wins` | `Follower::may_follow`, by which nobody follows a leader of another life that has not admitted it. We tried 11 combinations of the four checks of `is_foreign` in polls, votes and appends. The script failed in just those that lacked both this one and the vote's | The test in consensus. The script catches `a-forgotten-voter-wins-and-is-followed`, which removes both |
+| `executor-newcomer-waits-its-turn` | Its two seeds no longer show it, and we did not trace why | A test of the places alone, at each turn |
+| `executor-starts-on-a-late-epoch` | The seeds notice a late read only if a freeze falls into its extra second | A test that answers each read just too late |
 
 ## The simulator
 
 The vetting now kills a node itself in half its runs, and CI demands that case. `a-dead-peer-condemns-a-segment` fails there.
 
-The operator corrects a slow clock only for a request that is truly late. No planted bug shows that this bites. One that made every request wait beside any disputed clock failed one seed of 300, and by another judge.
+The operator corrects a slow clock only for a request that is truly late. No planted bug shows that this bites. One that made every request wait beside any disputed clock failed one seed of 300, and by another judge. On later code it failed seeds 42, 56 and 148, each as a slow answer after a single fault.
+
+The checker excuses `frozen` for a report only if it was first sent before its key's removal was reported, or before every node had the new level. The simulator tells it the latter. Two doctored histories show both, and 1,500 fresh seeds passed.
 
 ## The independent check
 
@@ -34,4 +38,4 @@ The operator corrects a slow clock only for a request that is truly late. No pla
 - The old load read almost no approval while a revocation waited, and an epoch counted as possibly live from any rival's first vote. Both had to change before anything was demanded.
 - The load must revoke a key that one rival accused and another only removed. Otherwise the committee stays held, and the executor misses its 45 s.
 
-Records of builds from before the holds of M32, M36 and T1 now fail. Seven of the eight samples are from before T1's, so their tests switch that one demand off.
+Records of builds from before the holds of M32, M36 and T1 now fail. So seven samples were recorded anew, at `948f1f38`.

@@ -34,3 +34,18 @@ Each cut killed the machine's processes and dropped its unsynced writes.
 |---|---|
 | The check | 65,461 calls. All 46 rules that these faults can test held |
 | The bench | 4,990 decisions a second and 848,226 approvals, with no violation and nothing unanswered |
+
+## A run of 0.9.0 on a busy machine
+
+A model ran seed 555939 at `948f1f38`, with a load of 120 to 170 on 32 cores. It made 1,565,055 calls under 96 faults, and **failed** by three misses of its 45 s. So it never reached the rules for backups.
+
+| Miss | What the record shows |
+|---|---|
+| The last sweep of `write-offs` | It advanced steadily, and had reached the certificates. The median call took 0.4 to 2.4 s |
+| Rotations in `crowd_a_shard` | Under the flood, the median call took 3 to 4 s. Five of six committees rotated. The flood shares the check's own process, so the record cannot say which side was slow |
+| The end of `kill_the_executor` | The check needs one run of the executor in which nothing is held, while its load goes on revoking keys. Four runs took 6 to 17 s each, so each met new holds. The 74 approvals that it called unpaid match the 74 that it had just released |
+
+Those three plans then met every limit with the same seed, at `247b9d3e` and a load of 30 to 60. The executor still took 31 s. No limit was changed. The records of seeds 602369 and 468612 are not kept, so those misses stay untraced.
+
+That second run broke one other rule. A new inbox stream gave a view of a proposal that was half a second old, and the present one in the same batch. By our reading, a node hands each page of news to all its streams, also to one that began after the shard made that page.
+The manual promises a new stream the epochs, and says nothing of a notice's age. So the check now demands the earlier votes only of a stream's last view of each proposal. That is looser than before.

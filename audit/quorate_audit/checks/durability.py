@@ -29,9 +29,17 @@ def check(history: History, findings: Findings) -> None:
                 _check_dropped(history, findings, item, claim.call)
             elif claim.outcome != "forgotten":
                 _check_outcome(history, findings, item, claim)
-            if claim.current:
+            if claim.current and not _is_overtaken(item, claim):
                 _check_votes_kept(history, findings, item, claim, votes)
     _check_lists(history, findings)
+
+
+def _is_overtaken(item: Item, claim: ItemClaim) -> bool:
+    """A stream also gets the news that was on its way as it began. Its last view must be whole."""
+    if claim.call.kind != "notices":
+        return False
+    views = [each for each in item.claims if each.call.reader == claim.call.reader]
+    return claim is not views[-1]
 
 
 def counted_votes(item: Item) -> Sightings:

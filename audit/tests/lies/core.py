@@ -231,6 +231,28 @@ def vote_vanishes(history: History) -> None:
     last(ended(history, "approved"), "certificate").reply["approvals"].pop()
 
 
+def _streamed_with_an_older_vote(history: History) -> tuple[list[Json], Json]:
+    """A batch, and in it the only view that its stream gave of some proposal."""
+    for item in history.items.values():
+        for call in (c.call for c in item.claims if c.call.kind == "notices" and c.votes):
+            is_alone = sum(c.call.reader == call.reader for c in item.claims) == 1
+            if is_alone and any(c.votes and c.call.received < call.sent for c in item.claims):
+                batch = call.reply["notices"]
+                views = (each["proposal"] for each in batch if "proposal" in each)
+                return batch, next(view for view in views if view["id"] == item.id)
+    raise LookupError
+
+
+@breaks(Rule.VOTE_KEPT)
+def new_stream_lacks_a_vote(history: History) -> None:
+    _streamed_with_an_older_vote(history)[1]["votes"] = []
+
+
+def begin_a_stream_with_old_news(history: History) -> None:
+    batch, view = _streamed_with_an_older_vote(history)
+    batch.insert(0, {"proposal": view | {"votes": []}})
+
+
 @breaks(Rule.LISTED)
 def history_has_a_hole(history: History) -> None:
     done(history, "history")[-1].reply["decisions"].pop(0)
