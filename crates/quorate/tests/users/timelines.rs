@@ -113,10 +113,12 @@ fn a_timeline_with_no_replica_keeps_the_decisions_from_before_the_fork() {
     };
     on_others("rm -r net/nodes/$n/data && mv abandoned$n net/nodes/$n/data");
     desk.cluster().start_all().unwrap();
-    let advice =
-        "quorate fleet status | grep -A1 'has no replica' | grep -o -- '--give-up-timeline$'";
-    let options =
-        desk.ok(&format!("for _ in $(seq 300); do {advice} && exit; sleep 0.2; done; exit 1"));
+    // Until a replica has said which timeline it holds, neither has one.
+    let is_known =
+        "quorate fleet status > said; grep -q 'has no replica' said && ! grep -q 'ask again' said";
+    desk.ok(&format!("for _ in $(seq 300); do {is_known} && exit; sleep 0.2; done; exit 1"));
+    let options = desk.ok("grep -A1 'has no replica' said | grep -o -- '--give-up-timeline$'");
+    assert_eq!(options.lines().count(), 1, "{}", desk.read("said"));
     on_others("quorate cluster stop --dir net $n");
     on_others(&format!("quorate node --config net/nodes/$n/node.toml {}", options.trim()));
     desk.ok(up);
