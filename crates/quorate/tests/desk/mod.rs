@@ -144,16 +144,20 @@ impl Desk {
         self.json(command)["id"].as_str().unwrap().into()
     }
 
-    /// The same, with a short `--life`. If the open or a vote is refused once that has passed, it gets twice as long.
+    /// The same, with a short `--life`. If the open or a vote comes after its end, it gets twice as long, up to 40 s.
     #[track_caller]
     pub fn id_with_life(&self, command: &str, seconds: u64) -> String {
         let (start, full) = (Instant::now(), format!("{command} --life {seconds}s --yes --json"));
         let output = self.shell(&full).output().unwrap();
-        if matches!(output.status.code(), Some(3 | 10)) && start.elapsed().as_secs() >= seconds {
+        let said: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let failure = said.get("failure").unwrap_or(&said);
+        let has_expired = failure["details"]["tally"]["outcome"] == "expired";
+        let is_late = failure["code"] == "too_late" || has_expired;
+        if is_late && start.elapsed().as_secs() >= seconds && seconds <= 20 {
             return self.id_with_life(command, 2 * seconds);
         }
         assert!(output.status.success(), "`{full}`: {output:?}");
-        serde_json::from_slice::<Value>(&output.stdout).unwrap()["id"].as_str().unwrap().into()
+        said["id"].as_str().unwrap().into()
     }
 }
 
