@@ -26,7 +26,7 @@ Most of these tests still passed for a true reason. A later fix had put a second
 
 The vetting now kills a node itself in half its runs, and CI demands that case. `a-dead-peer-condemns-a-segment` fails there.
 
-The operator corrects a slow clock only for a request that is truly late. No planted bug shows that this bites. One that made every request wait beside any disputed clock failed one seed of 300, and by another judge. On later code it failed seeds 42, 56 and 148, each as a slow answer after a single fault.
+The operator corrects a slow clock only for a request that is truly late. No planted bug shows that this bites. One that made every request wait beside any disputed clock failed one seed of 300, and by another judge. On later code it failed seeds 42, 56 and 148, each as a slow answer after a single fault. The same three failed with the lenient operator, so that still shows nothing.
 
 The checker excuses `frozen` for a report only if it was first sent before its key's removal was reported, or before every node had the new level. The simulator tells it the latter. Two doctored histories show both, and 1,500 fresh seeds passed.
 
