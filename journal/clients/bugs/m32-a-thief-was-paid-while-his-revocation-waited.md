@@ -32,6 +32,6 @@ It costs a pardon in each such committee that has a stray report at `finish-upgr
 
 **Still open.** A thief who has the rotation quorum pardons himself. He sends the same signed requests as honest members who resist hostile guardians. To refuse both would let guardians stop a committee for good, and he could as well seat new keys and approve with those. `unfinished::a_thief_who_has_the_rotation_quorum_cannot_pardon_himself` is expected to fail.
 
-**Left.** Offline verifiers see no such hold, since their files can be the same without it. `an_offline_verifier_holds_while_a_revocation_waits` is expected to fail, and stands for a restore's hold too. The payers of 0.8.0 are released programs, so no test of theirs could come to pass. A revocation that ended before 0.8.0 left no report, so it only bars a thaw.
+**Left.** Offline verifiers see no such hold, since their files can be the same without it. `an_offline_verifier_holds_while_a_revocation_waits` is expected to fail, and stands for a restore's hold too. The payers of 0.8.0 have no such test. They read the committee before each payment, so the service could refuse them that read while a hold stands. That is untried, and such a client could not veto or pardon meanwhile. A revocation that ended before 0.8.0 left no report, so it only bars a thaw.
 
 **Tests.** Three in [`unmarked.rs`](../../../crates/quorate/tests/users/executor/unmarked.rs), of which the second is the case that was expected to fail. Two in the simulator's [`clearance.rs`](../../../crates/sim/tests/clearance.rs) cover each kind of answer, power cuts and a lost shard, and a third the upgrade.

@@ -97,7 +97,16 @@ fn nor_if_he_sends_it_to_a_fleet_that_was_wiped() {
 #[should_panic(expected = "open bug M112: ")]
 fn nor_to_one_that_was_rolled_back() {
     let desk = found_again_after("rm -r net/nodes/0/data && cp -R old net/nodes/0/data");
-    let listed = desk.ok("quorate decision list vault --all");
+    let listed = desk.run("quorate decision list vault --all").1;
+    assert!(listed.contains("approved"), "{listed}");
+    assert!(listed.contains("HELD"), "open bug M112: his approval is clear");
+}
+
+#[test]
+#[should_panic(expected = "open bug M112: ")]
+fn nor_to_one_that_lost_its_lists_of_peers_too() {
+    let desk = found_again_after("rm -r net/nodes/0/data net/nodes/0/node.peers.json");
+    let listed = desk.run("quorate decision list vault --all").1;
     assert!(listed.contains("approved"), "{listed}");
     assert!(listed.contains("HELD"), "open bug M112: his approval is clear");
 }
