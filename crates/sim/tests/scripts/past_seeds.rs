@@ -438,3 +438,40 @@ fn a_replica_on_an_abandoned_disk_soon_stops_though_the_others_are_unsure_too() 
         assert!(matches!(stopped, Some(quorate_core::Stop::Contradicted { .. })), "seed {seed}");
     }
 }
+
+/// The leader gives the handover up, and is deposed when the successor has at last stored its new term.
+#[test]
+#[should_panic(expected = "open bug M128: ")]
+fn a_failed_handover_to_a_slow_disk_costs_no_later_election() {
+    let after_a_restart = || {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        script.cut_power(&[0]);
+        script.decide(1);
+        let opens = [(); 50].map(|()| script.decision(1).0);
+        script.start(&[0]);
+        script.world.sleep(1000);
+        (script, opens)
+    };
+    let term = |script: &Script, id| script.world.replica(id, 0).unwrap().term();
+    let (mut rehearsal, _) = after_a_restart();
+    let (first_term, began) = (term(&rehearsal, 1), rehearsal.world.now());
+    while term(&rehearsal, 0) <= first_term {
+        assert!(rehearsal.world.now() < began + 60_000, "the shard never returns");
+        rehearsal.world.sleep(10);
+    }
+
+    let (mut script, opens) = after_a_restart();
+    script.world.sleep(rehearsal.world.now() - began - 50);
+    script.world.machine(0).slow_disk_ms = 2000;
+    script.world.sleep(1500);
+    assert!(term(&script, 0) > first_term && term(&script, 1) == first_term);
+    for open in opens {
+        let sent = script.world.now();
+        script.insist(1, open).unwrap();
+        let wait_ms = script.world.now() - sent;
+        let is_deposed = term(&script, 1) > first_term;
+        assert!(wait_ms < 200 || !is_deposed, "open bug M128: an election took {wait_ms} ms");
+        assert!(wait_ms < 200, "an open took {wait_ms} ms");
+        script.world.sleep(100);
+    }
+}
