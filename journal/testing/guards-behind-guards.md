@@ -21,6 +21,16 @@ Most of these tests still passed for a true reason. A later fix had put a second
 | `consensus-forgotten-voter-wins` | `Follower::may_follow`, by which nobody follows a leader of another life that has not admitted it. We tried 11 combinations of the four checks of `is_foreign` in polls, votes and appends. The script failed in just those that lacked both this one and the vote's | The test in consensus. The script catches `a-forgotten-voter-wins-and-is-followed`, which removes both |
 | `executor-newcomer-waits-its-turn` | Its two seeds no longer show it, and we did not trace why | A test of the places alone, at each turn |
 | `executor-starts-on-a-late-epoch` | The seeds notice a late read only if a freeze falls into its extra second | A test that answers each read just too late |
+| `feed-skips-what-it-cannot-find` | The feed also compares the first outcome that it finds with what may have been dropped | The same test. The patch removes both checks |
+| `rules-thiefs-report-bars-his-revocation` | `file` passes over a thaw that revokes the reporter before it asks `settles` | The same test. The patch removes both checks |
+| `store-lost-tail-unnoticed` | The check of `has_more` refuses that log too | The same test. The patch removes both checks |
+| `scripts-unwitnessed-founding-stays` | Since level 7 the leader abandons each lost chain before the salvage | The same test. The patch also disables `apply_abandon` |
+| `store-damage-ends-the-log` | That log is refused without either check, and we did not trace by what | `a_last_batch_that_is_lost_in_both_copies…` |
+| `rules-refused-enactment-clears` | The random runs of `finality.rs` no longer show it, and we did not trace why | `one_that_is_refused_for_a_rejection_stays_so…` |
+| `rules-approval-implies-nothing` | `an_approval_keeps_up…` passes even if no vote implies a report, and we did not trace why | `consents_take_no_members_place…` and four more in `thieves.rs` |
+| `lineage-trusts-an-overwritten-tail` | The scripts in `readers::` no longer show it, and we did not trace why | Its test in the rules. The patch no longer names the scripts |
+| `rules-certificate-takes-its-entrys-id` | No guard did. At format 7 the harness signs the id in every open, so the test mixed nothing | The same test, which now runs at format 6 too |
+| `a-signed-report-ends-a-salvages-hold` | The patch left an empty set of keys, which still holds the committee | The same test. The patch now leaves no set |
 
 ## The simulator
 

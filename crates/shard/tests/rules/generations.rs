@@ -150,14 +150,17 @@ fn an_item_that_is_yet_to_come_is_denied_only_to_a_reader_who_names_its_generati
 
 #[test]
 fn opens_with_and_without_the_id_share_an_entry_and_keep_their_certificates() {
-    let mut shard = Shard::new("abc", 2);
-    let opens = [shard.opening('a'), opening(&mut shard), shard.opening('a')];
-    shard.run_together(opens.clone().map(|open| Request::Open(Box::new(open))).into());
-    let items = opens.each_ref().map(|open| shard.submit_open(open).unwrap());
-    items.iter().for_each(|item| assert_eq!(shard.approve(item, "ab"), Outcome::Approved));
-    shard.lose_power();
-    shard.restart();
-    assert_eq!(items.map(|item| shard.certificate(&item).open), opens);
+    // From format 7 on, `Shard::opening` signs the id too.
+    for format in [6, FORMAT] {
+        let mut shard = Shard::of_format(format, Limits::default(), config("abc", 2));
+        let opens = [shard.opening('a'), opening(&mut shard), shard.opening('a')];
+        shard.run_together(opens.clone().map(|open| Request::Open(Box::new(open))).into());
+        let items = opens.each_ref().map(|open| shard.submit_open(open).unwrap());
+        items.iter().for_each(|item| assert_eq!(shard.approve(item, "ab"), Outcome::Approved));
+        shard.lose_power();
+        shard.restart();
+        assert_eq!(items.map(|item| shard.certificate(&item).open), opens);
+    }
 }
 
 #[test]
