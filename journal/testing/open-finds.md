@@ -8,33 +8,29 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 | Bug | What could be tried |
 |---|---|
-| M101 | `parting` in `abandoned.rs` returns early once the log's ledger is on record. It should not if the kept ledger ends that generation before the log's outcomes |
-| M104 | Have a lagging log archive its committed outcomes before a salvage, as an abandoned one does |
-| M102 | Have `--give-up-timeline` drop the abandoned roster from the list of peers |
-| M112 | See below. The executor could hold a committee that it has served across a loss, until its operator's word |
-| M111 | See below. Doubt a key only if its reporters could have been a quorum |
+| M13 | Record hashes with each rotation, which would cure both of its tests |
+| D2 | Keep a hash beside a watch's cursor |
+| M112 | Record a wipe in the ledger. For a rollback, have a founding sign a time to submit by. Holding a fleet that comes back at level 6 could also hold those that 0.8.0 founded |
+| M32, M36 | Refuse the read of a payer of 0.8.0 during a hold, as `grpc/older.rs` does for other answers. That client could then neither veto nor pardon |
 | E8 | Have `may_have_had_other_directories` also test `has_started`. Every single node and every fleet that upgrades from 0.8.0 all at once would then wait for `--trust-disk`, so we did not |
-| M13, D2, B13 | Their files have what is left. For B13, rewrite each unlabelled segment after the upgrade |
-| E22 | Make the index of references anew |
+| B13 | Rewrite each unlabelled segment after the upgrade |
 | P1 | Have the service keep a hash of each payload. A look by the libraries [was tried and undone](../clients/bugs/p1-a-killed-open-is-made-twice.md#another-machine) |
-| C7 | A subreaper for each program |
-| M32, T14 | Each has an argument that no fix exists. M32's has had no second reader. Nor has the [answer](../clients/payments-still-at-risk.md) to the cure that a reader named for T14 |
+| C7 | A subreaper was tried, and broke programs that stop their daemon. The daemon could mirror its keeper's death, or use a namespace of process ids |
+| M32's thief, T1, T14 | A second model accepts the arguments that no fix exists |
 | H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
 | E33, M60, M63, M86, M103, M107 | Each file names a cure or a reason |
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |
-| M95, W3, P45, K3, J23, J27, U3, T12, M94 | No fix has been tried |
-| All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof |
-
-## Shown on real processes, with no test or file yet
-
-- **M112.** A committee revokes a key after its payer's last run. All three disks are wiped, and accepted as empty. The thief sends the public founding again, and approves a payment. The executor tells of the gap, and with `--allow-gaps` pays him. `doubt_if_founding` asks only whether the fleet descends from a backup. This is outside the conditions of S.
-- **M111.** A 1-of-2 with a time lock has lost a key, and the other member once proposed and withdrew its revocation. After `finish-upgrade` it never pays, since `doubt_revocations` holds it for any report, and the pardon needs both keys. 0.8.0 pays there.
-- **M110.** With no room for proposals, 45 hostile seats kept an honest key's place taken for 169 s, against 18 s without them. `retire_proposals` frees eight at each checkpoint. The next checkpoint could come at once.
+| K3 | One cure was tried, and failed |
+| W3, P45, E39, J23, J27, U3, T12, M94 | No fix has been tried |
+| All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof. The files of M75, M84 and M60 say why they have no test |
 
 ## Seen, but with no test
 
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.
-- A lost or overtaken frame has a node resend all its parked polls. In the simulator, their copies filled the leader's 100,000 places, so that all were answered early.
+- Seed 901032207 stalls, and is [only partly traced](open-seeds.md#on-the-way-to-090).
+- In the simulator, opens with references wait for a rotation after a salvage, so a committee that cannot rotate never gets those back.
+- `close-proving` was once accepted while the whole old fleet was only paused.
+- In 2 of 56 runs, full disks took 82 s to free themselves in place of 52 s, probably by one more interval between checkpoints.
 - With every node's reads at 150 ms and 40 readers of another committee, a veto from a new home once missed a lock of 12 s. With eight more tabs of the page over HTTP/1.1, a veto took 17 s.
 - All voters of a shard were wiped 16 s after a move, and a node that it had left won. The voters then never fetched that node's history, and a certificate read `interrupted`. That was seen once, past the bounds of D.
 - Seed 603001992 once stalled past the bounds, but passes at `16625378` and two neighbours. Four older seeds with slow answers have no script: 80019051, 61000807, 73004919 and 320011776.
@@ -58,11 +54,10 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ## Not tried
 
-- A power cut during `cluster restore`, read errors beside `close-proving`, and `--out` for `drain` and `limits`.
-- The probe of a revived node through a balancer, and the branches of the Debian scripts that call `systemctl`.
-- Full disks in a mixed fleet, a give-up during the upgrade, and a shard's loss in a partial pardon.
+- The probe, through a balancer, of an old node that is cut off but alive.
+- `--give-up-timeline` during the upgrade, a shard's loss in a partial pardon, and a power cut while the index of references is made anew.
 - No seed draws a shard with no room for proposals. M93's rule was not measured for false alarms, and the floods that found M60 were not measured again.
-- No tester has had the fixes of M67, M77, M78, M82, M90, M91, M93, M99, M105 to M109, Y5, M15's timeout, or the undoing of P1's look in the libraries. Testers have only read those of M8, M58, M81 and M103. They found eleven regressions in the other recent fixes, so expect some here.
+- No tester has run the fixes of M81, M103, M106, M107, M110, M116, M120, M125, M126, the rest of M77, or the last mends of E22 and M102. Those of M8, M58, M67, M90 and M93 ran only under related faults. Testers found regressions in many other fixes, so expect some here.
 
 ## Checks that the release still needs
 

@@ -185,6 +185,16 @@ Two seeds failed in the store at `948f1f38`. Both pass there with these cures al
 | 901004884 | Product | A flipped bit in the padding of a segment without a twin passed for a spoilt batch | [M125](../storage/bugs/m125-a-flipped-bit-passed-for-a-batch.md) |
 | 901005313 | Product | Three peers confirmed a segment, and trimmed it before the fourth was back. It then passed for a last copy | [M126](../storage/bugs/m126-vetting-forgot-who-had-agreed.md) |
 
+Of 41,000 fresh seeds from 901000000, seven failed. The first 6,000 ran at `948f1f38`, the next 14,000 at `8cc00d0d`, and the rest at `2cf7393e`. Of 6,700 more near `855073d27`, one failed. None of those that were traced was a wrong answer.
+
+| Seeds | Whose fault | Cause | Cure and test |
+|---|---|---|---|
+| 911002959 | Judge | It held that only an ended decision leaves its signatures to the log, but every decision does. A lost history took an open one's request, and the checkpoint kept it open | [M127](bugs/m127-an-open-decision-can-lose-its-certificate.md) |
+| 901012151, 901018981 | Product | M126 and M125, as in 901005313 and 901004884 | Each fails without its cure, and passes with it |
+| 901021665 | Product, slow | A successor's disk had just slowed. Its new term deposed the leader 1.4 s later, which cost an election. We infer that from the roles and a script | [M128](../fleet/bugs/m128-a-failed-handover-deposes-the-leader-later.md) is open, with an expected failure |
+| 901026137 | Simulator | A proposal rightly waited beside a dead node and a clock that was 425 days slow. The operator corrected it only as the judge gave up | [M129](bugs/m129-the-operator-corrects-a-clock-too-late.md) is open, with no test |
+| 901032207 | Not settled | Node 0 waited for a rotten entry that node 2 had, while node 2 served nothing because its own ledger was damaged. We did not find why nobody lent that ledger's record | None. It also fails at `948f1f38` |
+
 Seed 603001992 was noted as stalling at `16625378`. It passes there, and at `10c7c7fd` and `f663cd07`, so the run was probably of a commit before its rebase. That stall stays untraced.
 
 The slow answers of 80019051, 61000807, 73004919 and 320011776 still have no script, since we could not bring them about on today's code. We did not replay them at their own commits.

@@ -61,8 +61,8 @@ A third model read the same hunks from `10de5de5` to `f97a2681`, and ran nothing
 | A script of failovers had its timing changed | The old timing is back, and passes since M67's fix |
 | A planted bug named a test that had been renamed | It names the new one, and has not been run |
 | `what_a_restored_leader_writes…` and `a_history_owns_up_to_what_was_lost_while…` need a stale leader to log an open, which it probably no longer does | Both send a founding, and assert that it was logged. Each catches its planted bug, the second only as two faults at once |
-| Eight process tests of founders take a 503 as their sign, which the wait for disks now gives anyway | Mended in part. Five catch a planted bug, and the witness has two tests of its own. Two in `starts.rs` catch theirs only by the status's advice |
-| The seeds' operator corrects a slow clock for any wait, also that of a timely request | It does so only for a request that is truly late. No planted bug shows that this bites |
+| Eight process tests of founders take a 503 as their sign, which the wait for disks now gives anyway | Five catch a planted bug, and the witness has two tests of its own. Two in `starts.rs` catch theirs only by the status's advice, so two in `blank_witnesses.rs` now catch it by a wrong answer |
+| The seeds' operator corrects a slow clock for any wait, also that of a timely request | It does so only for a request that is truly late. No planted bug shows that this bites. One that we tried failed the same three seeds with either operator |
 | The independent check allows `frozen` after one vote on any revocation under safeguards, and never demands it. Neither checker ends that excuse at a veto | Both checkers allow it from the old quorum on, and demand it. A veto no longer ends the hold |
 | Four tests of forged votes and `forgeries.rs` run only at level 7, where no audit is reached | They run at both levels |
 | E41's test now enacts, where it proposed and voted | It runs both ways |
@@ -72,17 +72,25 @@ That reader accepts the proof that M42's wait must stay. It does not accept that
 
 [Guards behind guards](guards-behind-guards.md) says why those tests had stopped biting, and so had eight of the first 271 planted bugs that were run.
 
-A fourth model read the same kinds of hunk from `f97a2681` to `e09ba38a`, and ran nothing. Six weakenings were mended on its word. These are not.
+A fourth model read the same kinds of hunk from `f97a2681` to `e09ba38a`, and ran nothing. Six weakenings were mended on its word. Five more were mended later.
+
+| What was weakened | Now |
+|---|---|
+| The checker excused `frozen` for a report that was first sent after the upgrade, or after its key's removal | It excuses only a report that can have preceded the hold's cause |
+| M100's only test passed with no reads | It counts the command line's reads through a relay |
+| `forwarded_polls` kept frames in order, which avoided a real fault | Frames overtake again, and that fault is fixed (M117) |
+| `consensus-forgotten-voter-wins` lost its script | `Follower::may_follow` masked it. The script catches a patch that removes both guards |
+| B13's expected failure took any `interrupted`. Python's for P1 repeated a reported open, and no killed one | Both are narrowed |
+
+That reader found most of the narrower promises forced, or the cost of a fix. It holds that W's alarms out of turn stand in for a fix.
+
+A fifth model read from `e09ba38a` to `c29c92e67`, and ran nothing. It confirmed those five cures. It found these as strict, or only as much looser as a rule needs: the tests that sign a short-lived open anew if it came too late, the wait beside one slow clock (M64), the replaced expected failure of M95, the checker's change for M127, [two tests with races](bugs/two-tests-did-not-wait-for-the-whole-answer.md), and four changes that follow Y12, E8 and M85. These are not mended.
 
 | What is weakened | Cure |
 |---|---|
-| The checker excuses `frozen` for a report that was first sent after the upgrade, or after its key's removal. One script covers both | Note when each report was first sent |
-| M100's only test passes with no reads, since Python no longer looks | Count the command line's reads through a relay |
-| `forwarded_polls` keeps frames in order, which avoids a real fault: resent polls fill the leader's places | Add the same script without that, as an expected failure |
-| `consensus-forgotten-voter-wins` lost its script, and nobody has found what masks it there | Find that guard |
-| B13's expected failure takes any `interrupted`. Python's for P1 repeats a reported open, and no killed one | Narrow both |
+| The independent check's `_is_overtaken` excuses every view of a stream but the last. A new stream had once given a view that was 0.5 s old, with the current one in the same batch. The cause is known only from reading | Excuse only the views before the first whole one, or have the node drop pages that are older than the stream |
+| The checker's `may_guess_ahead_to` still excuses what M64's fix removed | Drop it. 1,200 seeds passed without it |
+| The checker's excuse for M127 asks only that the decision was seen earlier, and not that this was before the loss | Compare the times |
+| A test of full disks waits for killed nodes to end, since `cluster start` takes a dying node for a running one | Mend that command |
 
-That reader found most of the narrower promises forced, or the cost of a fix. It holds that W's alarms out of turn stand in for a fix, and that M103 contradicts I.
-
-Four later changes have had no second reader. Each follows a changed rule. The check of old clients passes `--from-start` where 0.3.0 has left no state (Y12). `no_node_starts_on_data_from_before_a_later_release_ran_it` begins with a new directory (E8), and Python's test of a stand-in's receipt pardons the loss (M85).
-The test of P15 now demands the opposite, since a restore does concern a committee that is founded after it (M85). So P15 has no test for other losses.
+That reader accepts that no fix exists for M32's thief and offline verifiers, for T1 and T14, and for D2 with old clients. It does not accept that of M13, D2's cursors, C7, M112, or the payers of 0.8.0 under promise S.
