@@ -69,6 +69,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M103: A thief filled the ceiling on revoked keys](rules/bugs/m103-a-thief-filled-the-ceiling.md)
 - [M106: A full pool of reports refused the revocation of a seated key](rules/bugs/m106-a-full-pool-refused-a-seated-keys-revocation.md)
 - [M107: A replacement was taken in place, and its newcomer's consent was refused](rules/bugs/m107-a-consent-found-no-place.md)
+- [M110: Hostile seats kept an honest key's place taken](rules/bugs/m110-hostile-seats-kept-a-place-taken.md)
 - [P33: `--max-life 1ms` left a committee unable to rotate or freeze](rules/bugs/p33-a-life-too-short-to-rotate.md)
 - [R3: After a lost history, a reference is approved twice, with no hold](rules/bugs/r3-lost-history-frees-references.md)
 - [R11: A fleet that 0.3.0 restored still approved a lost reference again, in three ways](rules/bugs/r11-an-old-restore-frees-references.md)
@@ -228,8 +229,10 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M84: the advice to trust a disk undid a removal](fleet/bugs/m84-the-advice-to-trust-a-disk-undid-a-removal.md)
 - [M89: `--trust-disk` by root kept the node from starting](fleet/bugs/m89-roots-word-stopped-the-node.md)
 - [M94: a gate is slow past many deaf nodes (open)](fleet/bugs/m94-a-gate-is-slow-past-deaf-nodes.md)
-- [M102: a removal of the abandoned time outlasts `--give-up-timeline`](fleet/bugs/m102-an-abandoned-removal-lasts.md)
+- [M102: a removal of the abandoned time outlasts `--give-up-timeline` (partly open)](fleet/bugs/m102-an-abandoned-removal-lasts.md)
 - [M105: data that was synced back onto its first disk counted as empty](fleet/bugs/m105-data-synced-back-counted-as-empty.md)
+- [M124: a revival that 0.8.0 prepared is accepted, and its shard waits](fleet/bugs/m124-a-revival-prepared-by-080-waits.md)
+- [M128: a failed handover deposes the leader later](fleet/bugs/m128-a-failed-handover-deposes-the-leader-later.md): A successor whose disk has just become slow costs its shard an election, seconds after the handover was given up. It is open.
 - [Refusals that waited ten seconds for no reason](fleet/bugs/needless-doubt.md)
 - [O2: a write-off took nodes that were running](fleet/bugs/o2-write-off-of-running-nodes.md)
 - [O4: growth put most of a shard on one machine](fleet/bugs/o4-majority-on-one-machine.md)
@@ -333,6 +336,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M86: A damaged entry that the power cut itself left uncommitted stops its shard](storage/bugs/m86-a-power-cut-left-a-damaged-entry-uncommitted.md)
 - [M88: a checkpoint waited for room that its node held](storage/bugs/m88-a-checkpoint-waited-for-held-room.md)
 - [M92: a damaged entry past the end of a quiet shard's log kept its replica closed](storage/bugs/m92-a-damaged-entry-past-a-quiet-log.md)
+- [M113: the program that filled a disk took the spare room too](storage/bugs/m113-the-filler-took-the-spare-room.md): A node gave its spare room back just before the disk was full. This was one of three reasons why a test failed now and then.
+- [M114: expired entries stayed in the open segment of a low disk](storage/bugs/m114-expired-entries-in-the-open-segment.md): Up to 1 MiB that had expired was not freed until the segment had grown to that size.
+- [M123: one cut-off node made backups fail](storage/bugs/m123-a-cut-off-node-failed-backups.md)
+- [M125: a flipped bit in a segment's padding passed for a spoilt batch](storage/bugs/m125-a-flipped-bit-passed-for-a-batch.md): A node whose open segment had no twin refused to start over one bit that held no data.
+- [M126: the vetting forgot that peers had agreed](storage/bugs/m126-vetting-forgot-who-had-agreed.md): A sound segment passed for a last copy, since the peers that had confirmed it trimmed it while another was away.
 - [N4: One request to `/backup` took 270 MiB](storage/bugs/n4-backup-request-memory.md)
 - [N5: backups failed under a rate below the number of shards](storage/bugs/n5-backup-under-a-rate.md)
 - [O1: a backup made during growth restored without a shard](storage/bugs/o1-backup-during-growth.md)
@@ -422,6 +430,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M74: after a stall, a quiet shard took no report, proposal or list](serving/bugs/m74-a-stall-shut-the-heavy-window.md)
 - [M93: busy peers hid a starved leader](serving/bugs/m93-busy-peers-hid-a-starved-leader.md)
 - [M99: a thief's padded enactments kept out his removal](serving/bugs/m99-padded-enactments-kept-out-a-removal.md)
+- [M117: Resent polls filled a leader's places](serving/bugs/m117-resent-polls-fill-a-leaders-places.md): Each copy of a forwarded poll took a place at the leader, so polls that would have fitted were answered early.
+- [M119: enactments that were padded with true signatures kept out a veto](serving/bugs/m119-true-padding-kept-out-a-veto.md)
 - [S9: five proposals of one member made each other start again for ever](serving/bugs/s9-vettings-evict-each-other.md)
 - [U4: Two new reads failed under narrow credentials](serving/bugs/u4-new-reads-under-narrow-credentials.md)
 - [W7: an inbox stream omits an alarm](serving/bugs/w7-an-inbox-omits-an-alarm.md)
@@ -539,12 +549,20 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M83: A signer spent a committee's places on decisions that had expired](clients/bugs/m83-expired-lines-took-a-committees-places.md)
 - [M85: A thief founded a lost committee again, and was paid](clients/bugs/m85-a-refounded-committee-paid-the-thief.md)
 - [M87: `finish-upgrade` stopped payments, and nothing had said that it would](clients/bugs/m87-finish-upgrade-held-payments-unannounced.md)
-- [M95: a wallet is given invisible characters as text (open)](clients/bugs/m95-a-wallet-is-given-invisible-text.md)
+- [M95: a wallet was given invisible characters as text](clients/bugs/m95-a-wallet-is-given-invisible-text.md)
 - [M96: One stray report stopped a committee for good](clients/bugs/m96-a-stray-report-stopped-a-committee.md)
 - [M98: A waiting pardon ended the hold of a later revocation](clients/bugs/m98-a-waiting-pardon-ended-a-later-hold.md)
 - [M100: The look for an equal open had no bound](clients/bugs/m100-the-look-for-an-equal-open-had-no-bound.md)
 - [M108: After a restore, an executor refused each new approval as older than its state](clients/bugs/m108-a-restore-moved-the-horizon.md)
 - [M109: A stolen guardian barred the rotation that revoked him](clients/bugs/m109-a-stolen-guardian-barred-his-own-revocation.md)
+- [M111: The upgrade held a time-locked committee for good](clients/bugs/m111-an-upgrade-held-a-locked-committee-for-good.md)
+- [M112: A thief was paid after a total wipe](clients/bugs/m112-a-thief-was-paid-after-a-total-wipe.md)
+- [M115: The look for an equal open saw nothing past 4,000 votes](clients/bugs/m115-the-look-ended-at-4000-votes.md)
+- [M116: After a restore, the libraries gave one owed approval twice](clients/bugs/m116-an-approval-was-owed-twice.md)
+- [M118: One stolen guardian's approval spared a waiting pardon](clients/bugs/m118-a-stolen-guardian-spared-a-pardon.md)
+- [M120: One member's proposals pushed his own removal off the page](clients/bugs/m120-a-members-flood-hid-his-removal.md)
+- [M121: `--from-start` paid nothing on a state that began with `--from-now`](clients/bugs/m121-from-start-was-ignored.md)
+- [M122: A fleet that 0.7.0 had restored was not held at level 7](clients/bugs/m122-an-early-restore-was-not-held.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](clients/bugs/n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](clients/bugs/n2-old-pager-is-blind.md)
 - [N3: a page that may lag gave a thief's proof](clients/bugs/n3-lagging-pages-give-a-thiefs-proof.md)
@@ -748,8 +766,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Twenty-five places where the documents disagreed](testing/bugs/docs-disagreements.md)
 - [G5: The bench called a full pool a violation](testing/bugs/g5-bench-and-the-pool.md)
 - [G6: The changelog said that clients of 0.2.0 go on working](testing/bugs/g6-changelog-on-0-2-0.md)
+- [M127: the checker held that an open decision cannot lose its certificate](testing/bugs/m127-an-open-decision-can-lose-its-certificate.md): A lost history took an open decision's request and left the decision, and the checker took that for a breach of F.
+- [M129: the simulator's operator corrects a very slow clock too late](testing/bugs/m129-the-operator-corrects-a-clock-too-late.md): A proposal rightly waited for the clocks, and the judge gave up just as the operator corrected one. It is open.
 - [T9 and T11: two places where the simulator had given way](testing/bugs/t9-t11-two-lenient-stages.md)
 - [The bench took an outage for missed notices](testing/bugs/the-bench-took-an-outage-for-missed-notices.md): A test of the inbox failed on a slow restart, and passed when notices were dropped.
+- [Two tests did not wait for the whole answer](testing/bugs/two-tests-did-not-wait-for-the-whole-answer.md): Two tests of real processes failed now and then, since each went on from a status that was still incomplete.
 - [X1: a founder that was called took the true ledger, and forgot the call](testing/bugs/x1-called-founder.md)
 - [X3: Six fault tests were weakened after they failed](testing/bugs/x3-weakened-tests.md)
 - [X4: Judges that excused too much](testing/bugs/x4-lenient-judges.md)
