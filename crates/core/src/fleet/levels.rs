@@ -15,7 +15,7 @@ impl Host {
     /// Goes on at `level`, unless it is past that. Returns whether this release speaks it.
     pub fn follow_level(&mut self, level: Level) -> bool {
         let newest = self.shard_settings.newest_level;
-        let is_spoken = level <= newest && [OLDEST_LEVEL, LEVEL, newest].contains(&level);
+        let is_spoken = level == newest || (OLDEST_LEVEL..=LEVEL.min(newest)).contains(&level);
         if is_spoken && level > self.level {
             tracing::info!(level, "the fleet's level has risen");
             (self.level, self.outbox.output.level) = (level, Some(level));

@@ -4,11 +4,11 @@ use super::reads::roster_orders;
 use crate::host::Host;
 use quorate_crypto::PublicKey;
 use quorate_protocol::NodeId;
-use quorate_protocol::fleet::LEVEL;
+use quorate_protocol::fleet::since;
 
 /// Each of `nodes` must have the first key of its number, or one of `keys`.
 pub(super) fn check(host: &Host, nodes: &[NodeId], keys: &[PublicKey]) -> Result<(), String> {
-    if host.level < LEVEL {
+    if host.level < since::FIXES_OF_LEVEL_7 {
         let reason = "a write-off can name keys only once the upgrade is finished";
         return if keys.is_empty() { Ok(()) } else { Err(reason.into()) };
     }

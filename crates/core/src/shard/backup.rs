@@ -13,7 +13,7 @@ use crate::shard::Shards;
 use crate::{Stop, format};
 use quorate_consensus::{Entry, Index, Membership, Payload};
 use quorate_crypto::Hash;
-use quorate_protocol::fleet::{Charter, LEVEL, Roster};
+use quorate_protocol::fleet::{Charter, Roster, since};
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::reply::Progress;
 use quorate_protocol::stream::Tag;
@@ -128,7 +128,7 @@ impl BackedUp {
             is_whole: store.is_whole(cut.group()),
             last_entry: hash_of_entry(store, cut)?,
             last_loss_ms: state.last_loss_ms(),
-            generation: (state.level() >= LEVEL).then(|| state.place().trail.tag),
+            generation: (state.level() >= since::FIXES_OF_LEVEL_7).then(|| state.place().trail.tag),
         };
         Ok(Self { extent, replay })
     }

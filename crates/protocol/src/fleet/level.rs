@@ -11,8 +11,20 @@ pub type Level = u8;
 pub const OLDEST_LEVEL: Level = 6;
 
 /// The level of this release, at which a new network is founded.
-pub const LEVEL: Level = 7;
+///
+/// Never compare a fleet's level with it to decide a rule, since the next release raises it. Use [`since`].
+pub const LEVEL: Level = 8;
 
 /// Stands in for the next release's level, and changes a frame, an entry and a checkpoint. No release
 /// will have this number, so none takes such data for its own.
 pub const TRIAL_LEVEL: Level = 200;
+
+/// The level from which each feature is in force, as in `level >= since::FIXES_OF_LEVEL_7`.
+///
+/// Each is a number, and stays that number when [`LEVEL`] rises.
+pub mod since {
+    use super::Level;
+
+    /// What release 0.9.0 added: logged losses, write-offs by key, and waits for clocks, among others.
+    pub const FIXES_OF_LEVEL_7: Level = 7;
+}

@@ -15,7 +15,7 @@ mod zones;
 pub use charter::Charter;
 pub use chooser::Chooser;
 pub use history::{RosterHistory, RosterReceipt};
-pub use level::{LEVEL, Level, OLDEST_LEVEL, TRIAL_LEVEL};
+pub use level::{LEVEL, Level, OLDEST_LEVEL, TRIAL_LEVEL, since};
 pub use news::RosterNews;
 pub use order::{Order, SignedOrder};
 pub(crate) use plan::{Derived, Plan};

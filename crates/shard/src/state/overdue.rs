@@ -3,7 +3,7 @@
 //! Only what could make something happen waits. A rejection, a veto, a withdrawal or a report never does.
 
 use super::ShardState;
-use quorate_protocol::fleet::LEVEL;
+use quorate_protocol::fleet::since;
 use quorate_protocol::{Choice, Dispute, MAX_SUBMIT_WINDOW_MS, Millis, Request, Subject, Unknown};
 
 /// What a leader knows of how late it is.
@@ -25,7 +25,7 @@ impl ShardState {
     pub(super) fn why_overdue(&self, request: &Request, reached_ms: Millis) -> Option<Unknown> {
         let dispute = self.overdue.as_ref()?.dispute.as_ref()?;
         Some(match dispute.about(self.doubtful_limit(request, reached_ms)?) {
-            Unknown::WaitingForClocks { unheard, .. } if self.level() < LEVEL => {
+            Unknown::WaitingForClocks { unheard, .. } if self.level() < since::FIXES_OF_LEVEL_7 => {
                 Unknown::WaitingForReplicas { shard: self.shard, nodes: unheard }
             }
             why => why,

@@ -3,7 +3,7 @@
 //! An entry says how many opens it has, and the state adds those up. So replicas that switched at
 //! different entries would write different checkpoints, as they would after a real change of the rules.
 
-use super::{Image, v6, v7};
+use super::{Image, v6, v8};
 use crate::state::Batch;
 use quorate_protocol::stored::{Unreadable, append};
 
@@ -21,12 +21,12 @@ pub(super) fn decode_batch(bytes: &[u8]) -> Result<(Batch, &[u8]), Unreadable> {
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {
     append(&image.saved.v6.trial_opens, to);
-    v7::encode_image(image, to);
+    v8::encode_image(image, to);
 }
 
 pub(super) fn decode_image(bytes: &[u8]) -> Result<Image, Unreadable> {
     let (trial_opens, rest) = postcard::take_from_bytes(bytes)?;
-    let mut image = v7::decode_image(rest)?;
+    let mut image = v8::decode_image(rest)?;
     image.saved.v6.trial_opens = trial_opens;
     Ok(image)
 }

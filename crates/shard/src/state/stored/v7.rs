@@ -1,4 +1,4 @@
-//! A shard as this release stores it: what version 7 added, and then the layout of version 6.
+//! A shard as release 0.9.0 stored it: what version 7 added, and then the layout of version 6.
 //!
 //! An entry has the layout of version 6. Its first byte says by which rules it is applied.
 
