@@ -95,9 +95,9 @@ impl Desk {
         let mut shell = Command::new("sh");
         shell.args(["-c", script]).current_dir(&self.0).env_clear().stdin(Stdio::null());
         shell.env("PATH", format!("{programs}:{}", env::var("PATH").unwrap()));
-        shell
-            .env("QUORATE_HOME", self.path("home"))
-            .envs(env::var_os("TMPDIR").map(|dir| ("TMPDIR", dir)));
+        let inherited = ["TMPDIR", quorate_planted::VARIABLE];
+        let inherited = inherited.into_iter().filter_map(|name| Some((name, env::var_os(name)?)));
+        shell.env("QUORATE_HOME", self.path("home")).envs(inherited);
         shell
     }
 
