@@ -11,21 +11,18 @@
 //!   was committed, so the election would drop it, though B's disk would have.
 //! - **The poll is judged, and not its winner.** The poll fixes the electors' starts, so none has another disk
 //!   by the time it votes. And a vote for an empty log would clear the marks of loss.
-//! - **A blank replica backs no poller of release 0.8.0,** which would not wait. And a voter of that release
-//!   counts as blank if its vote claims nothing, unless the host knows it to be a newcomer.
 //!
-//! All this travels in the top bits of the poll's number, which that release only echoes. So it holds
-//! throughout an upgrade.
+//! The question and the answer travel in the top bits of the poll's number.
 
 use std::collections::BTreeSet;
 
 use crate::local::Local;
-use crate::raft::{Raft, State};
+use crate::raft::Raft;
 use crate::{Membership, NodeId};
 
 /// Set by a poller whose log is [abandoned](crate::lives).
 pub(crate) const IS_ABANDONED: u64 = 1 << 60;
-/// Set by a poller that heeds the answers' disks.
+/// Set by every poller. A replica of release 0.9.0 tells of its disk only if it is set.
 const ASKS: u64 = 1 << 61;
 /// The two bits above that are the answer.
 const ANSWER_SHIFT: u32 = 62;
@@ -33,9 +30,7 @@ const ANSWER_SHIFT: u32 = 62;
 /// Whether a replica has all that it has acknowledged, as far as it knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Disk {
-    /// It runs a release that does not say.
-    Untold,
-    Kept,
+    Kept = 1,
     /// It may lack some of that, and will not get it back.
     Lost,
     /// See [`Restored::admit_blankness`](crate::Restored::admit_blankness).
@@ -48,19 +43,16 @@ impl Disk {
         number | ASKS
     }
 
-    pub fn is_asked(carried: u64) -> bool {
-        carried & ASKS != 0
-    }
-
     /// What the answer carries.
     pub fn answer(self, carried: u64) -> u64 {
-        if Self::is_asked(carried) { carried | (self as u64) << ANSWER_SHIFT } else { carried }
+        carried | (self as u64) << ANSWER_SHIFT
     }
 
     /// The poll's number, and the disk of the replica that answered.
     pub fn read(carried: u64) -> (u64, Self) {
-        let all = [Self::Untold, Self::Kept, Self::Lost, Self::Blank];
-        (carried % IS_ABANDONED, all[(carried >> ANSWER_SHIFT) as usize])
+        let mut lacking = [Self::Lost, Self::Blank].into_iter();
+        let disk = lacking.find(|it| *it as u64 == carried >> ANSWER_SHIFT);
+        (carried % IS_ABANDONED, disk.unwrap_or(Self::Kept))
     }
 }
 
@@ -89,20 +81,6 @@ impl Local {
 }
 
 impl Raft {
-    /// Names the voters that have no disk to wait for, since the group has never served with them. Call it
-    /// again before [`confirm`](Self::confirm), by the record outside the group. If one was none, the winner steps down.
-    pub fn set_newcomers(&mut self, nodes: BTreeSet<NodeId>) {
-        let was_wrong = !nodes.is_superset(&self.local.newcomers);
-        self.local.newcomers = nodes;
-        let rests_on_them = match &self.state {
-            State::Leader(leader) => leader.is_provisional(&self.local),
-            state => matches!(state, State::Campaigning(_)),
-        };
-        if was_wrong && rests_on_them {
-            self.step_down();
-        }
-    }
-
     /// The blank replicas for which the group waits, by what this one last heard. Each must get its disk
     /// back, or start again as one that has lost it.
     pub fn awaited_disks(&self) -> BTreeSet<NodeId> {
@@ -112,8 +90,6 @@ impl Raft {
         };
         let heard = |node| self.timer.disks.get(&node).copied();
         let disk_of = |node| if node == local.id() { Some(own) } else { heard(node) };
-        let mut awaited = local.needed_disks(membership, disk_of);
-        awaited.extend(self.timer.has_refused_as_blank.then_some(local.id()));
-        awaited
+        local.needed_disks(membership, disk_of)
     }
 }

@@ -40,24 +40,10 @@ pub(crate) fn branches(host: &Host) -> Vec<Branch> {
 /// detached order. The disk counts as lost until the node is ready.
 ///
 /// The logs that began in those ledgers become a last resort, since the other timeline may have no replica.
-/// Their salvage then hides what came after the fork, which takes level 7.
+/// Their salvage then hides what came after the fork.
 ///
 /// Any other log stays as it is. A witness can have copied the abandoned ledger while its node holds a live log.
 pub fn give_up(disk: Arc<dyn Disk>, shards: &[ShardId], count: u32) -> Result<(), Stop> {
-    set_aside(disk, shards, count, false)
-}
-
-/// The same, but it sets those logs aside too, as it must below level 7.
-pub fn give_up_with_logs(disk: Arc<dyn Disk>, shards: &[ShardId], count: u32) -> Result<(), Stop> {
-    set_aside(disk, shards, count, true)
-}
-
-fn set_aside(
-    disk: Arc<dyn Disk>,
-    shards: &[ShardId],
-    count: u32,
-    drops_logs: bool,
-) -> Result<(), Stop> {
     let mut ledgers = files::open(disk.clone(), SEGMENT_BYTES)?;
     let (mut logs, recovered) = Store::open(disk, LOG_DIR, Options::default())?;
     let groups = logs.groups().map(Group::from_id).filter(|group| shards.contains(&group.shard));
@@ -70,7 +56,7 @@ fn set_aside(
             continue;
         }
         // No replica of the other timeline could mend one that does not load.
-        if drops_logs || beginning.is_none() || logs.last_index(group.id()) == 0 {
+        if beginning.is_none() || logs.last_index(group.id()) == 0 {
             logs.set_aside(group.id())?;
             logs.drop_group(group.id());
         } else {

@@ -9,7 +9,7 @@ use crate::private;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_core::{Data, FleetEpoch, date_of_start};
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::fleet::{LEVEL, Level, Node, OLDEST_LEVEL};
+use quorate_protocol::fleet::{LEVEL, Level, Node};
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{NodeId, checked};
 use rustix::io::Errno;
@@ -376,7 +376,6 @@ impl KnownPeers {
         if self.is_trusted && found == Contents::Ledgers && !self.has_another_directory() {
             self.adopt_directory();
         }
-        self.data_format = self.data_format.max(OLDEST_LEVEL);
         self.is_blank = match found {
             Contents::New => self.has_started || self.is_blank,
             Contents::Lost => true,
@@ -642,7 +641,6 @@ fn no_node_starts_on_data_from_before_a_later_release_ran_it() {
     let path = dir.path().join("node.peers.json");
     KnownPeers::none(Hash::ZERO, 0).note_start(&path, Contents::New, LEVEL).unwrap();
     let mut known = KnownPeers::load(&path, Hash::ZERO, 0).unwrap();
-    assert_eq!(known.data_format, OLDEST_LEVEL);
     known.data_format = LEVEL + 1;
     let refusal = known.note_start(&path, Contents::Ledgers, LEVEL).unwrap_err();
     assert!(refusal.to_string().contains("restore a backup"), "{refusal}");

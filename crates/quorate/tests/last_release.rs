@@ -72,17 +72,6 @@ fn a_shard_that_is_rebuilt_onto_nodes_of_the_last_release_starts() {
 }
 
 #[test]
-fn a_timeline_is_given_up_during_the_upgrade_only_with_leave_to_drop_its_logs() {
-    let (network, sh) = fleet_of_the_last_release("--nodes 3 --shards 1");
-    network.quorate("fleet can-stop 0 --wipe --wait 5min");
-    network.cluster.stop(0).unwrap();
-    let give_up = r#""$new" node --config nodes/0/node.toml --give-up-timeline"#;
-    assert!(sh(&format!("! {give_up} 2>&1")).contains("add --drop-logs"));
-    sh(&format!("{give_up} --drop-logs"));
-    network.heal();
-}
-
-#[test]
 fn nodes_that_the_last_release_has_refilled_need_a_word_if_all_are_upgraded_at_once() {
     let (network, sh) = fleet_of_the_last_release("--nodes 3 --shards 1");
     let mut committees = network.found_committees();

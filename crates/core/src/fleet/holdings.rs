@@ -19,7 +19,7 @@ pub(super) struct Holdings {
 /// What a node tells a survey of its orders.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) enum Stored {
-    /// It runs 0.8.0, and is taken to have stored every order, as in that release.
+    /// No node sends this. It keeps the numbers of the others as release 0.9.0 reads them.
     #[default]
     Untold,
     Writing,
@@ -61,7 +61,7 @@ pub(super) fn hindrance(host: &Host, reached: &Statuses) -> Option<String> {
     let (own, roster) = (Stored::All(Holdings::of(host)), host.witness.roster());
     let standing = roster.nodes().iter().filter(|it| !host.witness.written_off().contains(&it.id));
     let statuses = standing.filter_map(|node| reached.get(&node.id));
-    let holders = statuses.filter(|it| [own, Stored::Untold].contains(&it.stored)).count();
+    let holders = statuses.filter(|it| it.stored == own).count();
     (2 * holders <= roster.nodes().len())
         .then(|| "most nodes have yet to store the fleet committee's orders".into())
         .or_else(|| lag(host, reached))

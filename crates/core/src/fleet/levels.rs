@@ -7,15 +7,16 @@
 
 use super::{Statuses, older_rosters};
 use crate::host::Host;
-use quorate_protocol::fleet::{LEVEL, Level, OLDEST_LEVEL, Order};
+use quorate_protocol::fleet::{LEVEL, Level, Order};
 use quorate_protocol::{Failure, Refusal, Unknown};
 use std::collections::BTreeSet;
 
 impl Host {
     /// Goes on at `level`, unless it is past that. Returns whether this release speaks it.
     pub fn follow_level(&mut self, level: Level) -> bool {
-        let newest = self.shard_settings.newest_level;
-        let is_spoken = level == newest || (OLDEST_LEVEL..=LEVEL.min(newest)).contains(&level);
+        let (oldest, newest) =
+            (self.settings.tuning.oldest_level(), self.shard_settings.newest_level);
+        let is_spoken = level == newest || (oldest..=LEVEL.min(newest)).contains(&level);
         if is_spoken && level > self.level {
             tracing::info!(level, "the fleet's level has risen");
             (self.level, self.outbox.output.level) = (level, Some(level));
@@ -29,7 +30,7 @@ impl Host {
             Order::RaiseLevel { level } => Level::try_from(level).ok(),
             _ => None,
         });
-        self.follow_level(ordered.max().unwrap_or(OLDEST_LEVEL));
+        self.follow_level(ordered.max().unwrap_or(self.level));
     }
 }
 

@@ -64,7 +64,7 @@ pub(super) fn answer(
             || view.births().iter().any(|it| it.cause == quorate_protocol::GenerationCause::Wipe);
         let is_restored =
             (host.settings.stand_ins.earlier.is_some() || is_wiped()) && committee != Name::fleet();
-        let is_in_doubt = host.level >= 7 && (is_restored || view.has_had_reports(&committee));
+        let is_in_doubt = is_restored || view.has_had_reports(&committee);
         let revocation = is_in_doubt.then_some(Revocation::Unknown);
         let view = CommitteeView { epoch, generation, generation_id, revocation };
         return Ok(Ok(Reply::Committee(view)));

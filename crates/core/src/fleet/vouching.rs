@@ -12,7 +12,7 @@ use crate::host::Host;
 use crate::shard::Shards;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::NodeId;
-use quorate_protocol::fleet::{Node, Roster, RosterHistory, RosterReceipt, since};
+use quorate_protocol::fleet::{Node, Roster, RosterHistory, RosterReceipt};
 use rand::seq::IteratorRandom;
 use std::collections::BTreeSet;
 
@@ -76,9 +76,7 @@ pub(crate) fn close_gap(host: &mut Host, shards: &Shards) {
         return;
     }
     let signers = Vec::from_iter(trusted_nodes(host, host.witness.roster()));
-    if host.level >= since::FIXES_OF_LEVEL_7
-        && let Some(signer) = signers.into_iter().choose(&mut host.rng)
-    {
+    if let Some(signer) = signers.into_iter().choose(&mut host.rng) {
         host.call(signer, 0, Call::Vouch(version));
     }
 }

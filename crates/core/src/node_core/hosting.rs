@@ -6,7 +6,7 @@ use crate::fleet::standing::{self, Standing};
 use crate::frame::Message;
 use crate::repair::Need;
 use crate::rewind::GREET_EVERY_MS;
-use crate::shard::{Group, Shard, holds, is_abandoned, newcomers};
+use crate::shard::{Group, Shard, holds, is_abandoned};
 use crate::stop::unless_damaged;
 use quorate_consensus::Position;
 use quorate_protocol::ledger::Placement;
@@ -74,10 +74,7 @@ impl Core {
                 self.repairs.reopen(group);
             }
         }
-        self.shards.entry(shard).and_modify(|local| {
-            local.handle_placement(placement);
-            local.set_newcomers(newcomers(&self.host, shard));
-        });
+        self.shards.entry(shard).and_modify(|local| local.handle_placement(placement));
         self.map_changed = true;
         Ok(())
     }

@@ -58,7 +58,7 @@ pub(super) fn tell_of_shortage(host: &mut Host, shards: &Shards) {
     // A follower without room hears no leader, and the next leader must know before it logs anything.
     let groups = shards.values().filter_map(|it| it.raft().membership());
     for node in BTreeSet::from_iter(groups.flat_map(|it| it.members())) {
-        if host.level >= 7 && node != host.id() {
+        if node != host.id() {
             host.outbox.send(node, Message::Shortage(host.disk.shortage.clone()));
         }
     }

@@ -16,7 +16,6 @@ use crate::Stop;
 use crate::host::Host;
 use crate::shard::{Group, Shards, shared_with};
 use quorate_consensus::{HardState, follows_in_one_life};
-use quorate_protocol::fleet::since;
 use quorate_store::{Finality, Want};
 
 /// Why the wanted entries will never be replaced in this node's log, if that is so.
@@ -28,7 +27,7 @@ pub(super) fn finality_of(
 ) -> Result<Option<Finality>, Stop> {
     let local = shards.get(&group.shard).filter(|it| it.group() == group);
     let (Some(local), &Want::Entry { index, .. }) = (local, want) else { return Ok(None) };
-    if host.level < since::FIXES_OF_LEVEL_7 || host.disk.store.withholds(group.id()) {
+    if host.disk.store.withholds(group.id()) {
         return Ok(None);
     }
     if local.raft().is_sure() && index <= local.raft().commit_index() {

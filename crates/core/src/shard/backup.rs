@@ -13,7 +13,7 @@ use crate::shard::Shards;
 use crate::{Stop, format};
 use quorate_consensus::{Entry, Index, Membership, Payload};
 use quorate_crypto::Hash;
-use quorate_protocol::fleet::{Charter, Roster, since};
+use quorate_protocol::fleet::{Charter, Level, Roster};
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::reply::Progress;
 use quorate_protocol::stream::Tag;
@@ -23,6 +23,9 @@ use quorate_shard::state::{Clocks, Command, Draft, MAX_TIME_AHEAD_MS, ShardState
 use quorate_store::{Error, FileSet, GroupId, Store};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+/// An extent is computed again to verify its backup, so that of an older log must stay as its release wrote it.
+const OLDEST_LEVEL_WITH_GENERATION: Level = 7;
 
 /// A node's files at one moment. None is deleted while this lives.
 pub struct PinnedFiles {
@@ -87,7 +90,7 @@ pub struct Extent {
     /// Of the entry at the cut, unless that has been trimmed.
     last_entry: Option<Hash>,
     last_loss_ms: Millis,
-    /// From level 7 on, since release 0.8.0 refuses a field that it does not know.
+    /// A backup of a log below level 7 has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     generation: Option<Tag>,
 }
@@ -128,7 +131,8 @@ impl BackedUp {
             is_whole: store.is_whole(cut.group()),
             last_entry: hash_of_entry(store, cut)?,
             last_loss_ms: state.last_loss_ms(),
-            generation: (state.level() >= since::FIXES_OF_LEVEL_7).then(|| state.place().trail.tag),
+            generation: (state.level() >= OLDEST_LEVEL_WITH_GENERATION)
+                .then(|| state.place().trail.tag),
         };
         Ok(Self { extent, replay })
     }

@@ -7,8 +7,10 @@
 /// It is also the first byte of a frame, of an entry's data and of a checkpoint.
 pub type Level = u8;
 
-/// The level of the release before this one. A node starts at it unless it has recorded a higher one.
-pub const OLDEST_LEVEL: Level = 6;
+/// The level of the release before this one, and the lowest at which a node runs.
+///
+/// Data of every lower level can still be read, once an operator has migrated its directory.
+pub const OLDEST_LEVEL: Level = 7;
 
 /// The level of this release, at which a new network is founded.
 ///
@@ -19,12 +21,7 @@ pub const LEVEL: Level = 8;
 /// will have this number, so none takes such data for its own.
 pub const TRIAL_LEVEL: Level = 200;
 
-/// The level from which each feature is in force, as in `level >= since::FIXES_OF_LEVEL_7`.
+/// The level from which each feature is in force, as in `level >= since::SOME_FEATURE`.
 ///
 /// Each is a number, and stays that number when [`LEVEL`] rises.
-pub mod since {
-    use super::Level;
-
-    /// What release 0.9.0 added: logged losses, write-offs by key, and waits for clocks, among others.
-    pub const FIXES_OF_LEVEL_7: Level = 7;
-}
+pub mod since {}

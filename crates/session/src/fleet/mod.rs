@@ -14,7 +14,7 @@ use crate::signing::{Act, Signable};
 use anyhow::{Context, Result};
 use quorate_client::now_ms;
 use quorate_crypto::PublicKey;
-use quorate_protocol::fleet::{Node, Order, since};
+use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::reply::{FleetView, NetworkView};
 use quorate_protocol::{Epoch, Millis, Name, NodeId, ShardId, Unknown};
 use std::collections::BTreeSet;
@@ -115,11 +115,8 @@ impl Fleet<'_> {
         self.while_ailing(fleet, vec![order])
     }
 
-    /// The present keys of those of `nodes` that may have had another, if the fleet's level lets an order name them.
+    /// The present keys of those of `nodes` that may have had another.
     async fn later_keys(&self, fleet: &FleetView, nodes: &[NodeId]) -> Result<Vec<PublicKey>> {
-        if fleet.reports.iter().all(|it| it.level < since::FIXES_OF_LEVEL_7.into()) {
-            return Ok(Vec::new());
-        }
         let history = self.0.client()?.roster_of(fleet).await.ok();
         let later_key = |&id: &NodeId| {
             let (first, last) = history.as_ref().and_then(|(it, _)| it.first_and_last(id)).unzip();

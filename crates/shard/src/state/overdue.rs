@@ -3,7 +3,6 @@
 //! Only what could make something happen waits. A rejection, a veto, a withdrawal or a report never does.
 
 use super::ShardState;
-use quorate_protocol::fleet::since;
 use quorate_protocol::{Choice, Dispute, MAX_SUBMIT_WINDOW_MS, Millis, Request, Subject, Unknown};
 
 /// What a leader knows of how late it is.
@@ -24,12 +23,7 @@ impl ShardState {
     /// What to answer a request that [waits for the clocks](Self::doubtful_limit), unless the clocks will soon tell.
     pub(super) fn why_overdue(&self, request: &Request, reached_ms: Millis) -> Option<Unknown> {
         let dispute = self.overdue.as_ref()?.dispute.as_ref()?;
-        Some(match dispute.about(self.doubtful_limit(request, reached_ms)?) {
-            Unknown::WaitingForClocks { unheard, .. } if self.level() < since::FIXES_OF_LEVEL_7 => {
-                Unknown::WaitingForReplicas { shard: self.shard, nodes: unheard }
-            }
-            why => why,
-        })
+        Some(dispute.about(self.doubtful_limit(request, reached_ms)?))
     }
 
     /// A time after `reached_ms` that may have come, and that decides whether the request can be taken.

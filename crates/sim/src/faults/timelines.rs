@@ -5,7 +5,6 @@ use super::{Fate, Fault, Faults};
 use crate::{Lane, World, pick};
 use quorate_core::{give_up, timeline};
 use quorate_crypto::Hash;
-use quorate_protocol::fleet::since;
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{NodeId, ShardId};
 use rand::Rng;
@@ -90,9 +89,7 @@ impl Faults {
         let disk = Arc::new(world.machine(id).disk.clone());
         // If the disk fails meanwhile, the fork shows again after the next start.
         if world.rng.random_bool(0.7) {
-            let has_cuts = world.machine(id).level >= since::FIXES_OF_LEVEL_7;
-            let give_up = if has_cuts { timeline::give_up } else { timeline::give_up_with_logs };
-            _ = give_up(disk, &[shard], world.scenario.shards);
+            _ = timeline::give_up(disk, &[shard], world.scenario.shards);
         } else {
             // As a runbook of 0.7.0 has it. The abandoned log stays.
             _ = give_up::ledger(disk, shard);
