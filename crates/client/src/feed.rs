@@ -7,6 +7,7 @@ use crate::{Client, FeedOptions};
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use quorate_planted::planted;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Located, Outcomes, Proof};
@@ -207,6 +208,7 @@ fn join(page: &mut Outcomes, after: u64, later: Outcomes) {
     let (end, history) =
         (page.bookmark.number, |it: &Outcomes| (it.bookmark.trail.tag, it.bookmark.term));
     let has_gap = page.gap.is_some() || later.gap.is_some() || !later.withheld.is_empty();
+    let after = if planted!("client-joins-pages-across-a-hole") { after.min(end) } else { after };
     if !has_gap && history(page) == history(&later) && (after..later.bookmark.number).contains(&end)
     {
         page.endings.extend(later.endings.into_iter().filter(|it| it.number > end));

@@ -1,5 +1,6 @@
 //! Who is in the group, and what counts as a quorum of them.
 
+use quorate_planted::planted;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
@@ -107,7 +108,9 @@ impl Membership {
             values.sort_unstable();
             values[(set.len() - 1) / 2]
         };
-        self.voter_sets().map(by_majority).min().unwrap_or(0)
+        let reached = self.voter_sets().map(by_majority);
+        if planted!("joint-quorum-needs-one-side") { reached.max() } else { reached.min() }
+            .unwrap_or(0)
     }
 
     /// Whether the voters that agree make a quorum.

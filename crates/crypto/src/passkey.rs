@@ -14,6 +14,7 @@ use crate::{Hash, KeyError, PublicKey, Signature, SignatureError};
 use base64ct::{Base64UrlUnpadded, Encoding};
 use p256::ecdsa::{SigningKey, VerifyingKey, signature::Signer};
 use pkcs8::DecodePublicKey;
+use quorate_planted::planted;
 use serde::Deserialize;
 use std::{fmt, str::FromStr};
 
@@ -142,7 +143,10 @@ impl<'a> Assertion<'a> {
         signature: &Signature,
     ) -> Result<(), SignatureError> {
         let client = self.parse_client_data().map_err(SignatureError::ClientData)?;
-        require(client.challenge == challenge(message), SignatureError::Challenge)?;
+        require(
+            client.challenge == challenge(message) || planted!("passkey-signs-any-challenge"),
+            SignatureError::Challenge,
+        )?;
         let is_enrolled = |it: &Origin| it.text == client.origin && key.is_passkey_at(it);
         let origin =
             client.origin.parse().ok().filter(is_enrolled).ok_or(SignatureError::Origin)?;

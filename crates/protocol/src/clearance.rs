@@ -8,6 +8,7 @@ use crate::proof::{Certificate, ProofError};
 use crate::reply::Outcome;
 use crate::{Epoch, EpochNumber, Jury, MAX_REVOKED};
 use quorate_crypto::PublicKey;
+use quorate_planted::planted;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, fmt};
@@ -36,7 +37,9 @@ impl Clearance {
         approvers: impl IntoIterator<Item = &'a PublicKey>,
     ) -> Self {
         Self::whoever_signed(live, jury.captured().number()).unwrap_or_else(|| {
-            let sound = approvers.into_iter().filter(|key| !live.has_revoked(key));
+            let sound = approvers
+                .into_iter()
+                .filter(|key| !live.has_revoked(key) || planted!("revoked-approver-counts"));
             let stands = jury.count(sound, []).outcome == Outcome::Approved;
             if live.has_revoked(&jury.opener().key) || !stands {
                 Self::Revoked

@@ -13,6 +13,7 @@ use crate::{
     StandingReport, Suspect, Weight,
 };
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
+use quorate_planted::planted;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
@@ -296,7 +297,8 @@ impl Epoch {
 
     /// Whether it may follow `parent` only if it settles every report. A pardon voids them all, so it must too.
     pub fn must_settle(&self, parent: &Epoch) -> bool {
-        parent.config().frozen && !self.config().frozen || self.pardoned().is_some()
+        parent.config().frozen && !self.config().frozen
+            || self.pardoned().is_some() && !planted!("pardon-drops-other-reports")
     }
 
     /// Whether it gives a full pardon, and no thaw. Reports that such a pardon leaves out stand on, with no weight.

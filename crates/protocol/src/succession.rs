@@ -11,6 +11,7 @@
 
 use crate::{Config, Epoch, Millis, Proposal, RecoveryQuorum, Weight};
 use quorate_crypto::PublicKey;
+use quorate_planted::planted;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -62,6 +63,9 @@ impl<'a> Succession<'a> {
         let delay_ms = old.safeguards.as_ref()?.rotation_delay_ms;
         let only_freezes =
             || !old.frozen && new.frozen && *new == Config { frozen: true, ..old.clone() };
+        if planted!("any-freeze-skips-the-wait") && !old.frozen && new.frozen {
+            return None;
+        }
         (delay_ms > 0 && !only_freezes()).then_some(delay_ms)
     }
 
@@ -132,7 +136,7 @@ impl JointTally {
     pub fn passes(&self) -> bool {
         self.old_weight >= self.old_needed
             && self.new_weight >= self.new_needed
-            && self.consents_missing == 0
+            && (self.consents_missing == 0 || planted!("no-consent"))
     }
 
     /// Counts one key's approval.

@@ -4,6 +4,7 @@ use crate::account::Account;
 use crate::meter::Connection;
 use foldhash::HashMap;
 use quorate_crypto::PublicKey;
+use quorate_planted::planted;
 use quorate_protocol::Name;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
@@ -87,7 +88,7 @@ impl<T> Line<T> {
 
     pub fn push(&mut self, connection: Connection, key: Signer, cost: u64, item: T) {
         let keys = self.flows.entry(connection.id()).or_default();
-        let sharers = keys.len().max(1);
+        let sharers = if planted!("made-up-keys-win-turns") { 1 } else { keys.len().max(1) };
         let (count, last) = keys.entry(key).or_insert((0, self.now));
         (*count, *last) = (*count + 1, *last + cost * sharers as u64);
         self.arrivals += 1;

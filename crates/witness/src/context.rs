@@ -1,5 +1,6 @@
 //! The state that every role of a witness works on.
 
+use quorate_planted::planted;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -41,6 +42,9 @@ impl Context {
 
     /// Takes what an offer carries, and fetches the rest from its sender.
     pub fn learn(&mut self, from: NodeId, offer: &Offer) -> Result<(), Error> {
+        if planted!("witness-is-sure-from-gossip") {
+            self.ledgers.catch_up_to(offer.shard, offer.accepted);
+        }
         if !inheritance::defers(self, from, offer)
             && let Some(after) = self.ledgers.absorb(offer)?
         {

@@ -5,6 +5,7 @@
 
 use crate::Live;
 use quorate_crypto::Hash;
+use quorate_planted::planted;
 use quorate_protocol::reply::Revocation;
 use quorate_protocol::stream::Bookmark;
 use quorate_protocol::{Epoch, EpochNumber, Failure, Generation, GenerationId, Millis};
@@ -46,7 +47,10 @@ impl Word {
     pub fn of(live: &Epoch, read: Live) -> Result<Self, Failure> {
         let Live { generation, generation_id, revocation, .. } = read;
         let (number, hash) = (live.number(), live.hash());
-        let (is_frozen, is_revoking) = (live.config().frozen, Revocation::holds(revocation)?);
+        let (is_frozen, is_revoking) = (
+            live.config().frozen && !planted!("payer-ignores-a-freeze"),
+            Revocation::holds(revocation)?,
+        );
         let is_restored = revocation == Some(Revocation::Lost);
         Ok(Self { number, hash, is_frozen, is_revoking, is_restored, generation, generation_id })
     }

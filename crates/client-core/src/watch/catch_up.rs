@@ -12,6 +12,7 @@ use super::{LeftOut, Missing, Reads, Source, all_items, reports};
 use futures_util::lock::Mutex;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use quorate_crypto::{Hash, PublicKey};
+use quorate_planted::planted;
 use quorate_protocol::reply::{
     Cast, Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome,
     ProposalView,
@@ -351,7 +352,7 @@ impl<S: Source> Reader<S> {
         if let Some(old @ Cursor { generation, .. }) = old {
             // No log has a number twice, and the shard could find a bare cursor only by that.
             let is_lost = generation == now.cursor.generation && now.is_past(old);
-            if is_lost && self.memory.bookmark.is_none() {
+            if is_lost && self.memory.bookmark.is_none() && !planted!("watch-hides-a-loss") {
                 return Ok(Located { gap: Some(GapCause::Loss), ..Located::default() });
             }
             let bare = Bookmark { generation, time_ms, ..Bookmark::default() };

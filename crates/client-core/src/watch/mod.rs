@@ -23,6 +23,7 @@ use futures_util::StreamExt;
 use futures_util::future::{BoxFuture, Either};
 use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
 use memory::Memory;
+use quorate_planted::planted;
 use quorate_protocol::reply::{Event, Events, Gap, GapCause, Items};
 use quorate_protocol::{Cursor, EpochNumber, Failure, Id, Millis, Name, Refusal, Subject, Topic};
 use serde::{Deserialize, Serialize};
@@ -313,7 +314,9 @@ impl<S: Source> Watch<S> {
     fn poll(&self, place: usize) {
         let (reader, start, asked) =
             (self.reader(place), self.position.0[place].1, self.listing.now());
-        let must_resume = reader.memory.is_whole && self.behind[place].is_some();
+        let must_resume = reader.memory.is_whole
+            && self.behind[place].is_some()
+            && !planted!("watch-skips-standing-alarms");
         let find = async move {
             match start {
                 Start::Unlisted => reader.recover(None).await,

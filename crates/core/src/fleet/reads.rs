@@ -4,6 +4,7 @@ use crate::Stop;
 use crate::host::Host;
 use itertools::Itertools;
 use quorate_crypto::PublicKey;
+use quorate_planted::planted;
 use quorate_protocol::fleet::{Charter, RosterHistory, RosterReceipt, SignedOrder};
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::proof::Chain;
@@ -26,7 +27,10 @@ pub(super) fn answer(
 ) -> Result<Answer, Stop> {
     let (mut views, mut unreachable) = (Vec::new(), Vec::new());
     for &(shard, head) in heads {
-        match head.map(|head| host.witness.view(shard, head)).transpose()?.flatten() {
+        let view = head.map(|head| host.witness.view(shard, head)).transpose()?.flatten();
+        match view
+            .or_else(|| planted!("stale-fallback-read").then(|| host.witness.witnessed(shard)))
+        {
             Some(view) => views.push(view),
             None => unreachable.push(shard),
         }

@@ -6,6 +6,7 @@
 
 use super::{Statuses, holdings, older_rosters, vouching};
 use crate::host::{Caller, Host, Origin, Pending};
+use quorate_planted::planted;
 use quorate_protocol::fleet::{
     MAX_NODES, Node, Order, Roster, has_enough_zones, outlive_any_machine,
 };
@@ -108,7 +109,11 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
         let is_promised = |nodes: &[Node]| has_enough_zones(nodes, host.settings.charter.replicas);
         let were = old.fatal_zones(&were_serving, |node| gone.contains(&node));
         let are = new.fatal_zones(&serving, |node| gone.contains(&node));
-        let zone = are.difference(&were).next().copied();
+        let zone = if planted!("a-zone-may-become-fatal") {
+            None
+        } else {
+            are.difference(&were).next().copied()
+        };
         zone.filter(|_| is_promised(&were_serving) || is_promised(&serving))
     };
     // A zone that is fatal already must not get most of further shards by a mere growth.

@@ -13,6 +13,7 @@ use crate::shard::Shards;
 use crate::{Stop, format};
 use quorate_consensus::{Entry, Index, Membership, Payload};
 use quorate_crypto::Hash;
+use quorate_planted::planted;
 use quorate_protocol::fleet::{Charter, Level, Roster};
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::reply::Progress;
@@ -161,6 +162,7 @@ impl BackedUp {
         // A log from another life may have any term and length.
         let own = self.replay.reached().0.progress();
         own >= floor && quorate_consensus::follows_in_one_life(own.term, floor.term)
+            || planted!("backup-from-a-lagging-replica")
     }
 
     /// The newest roster, if this is the fleet committee's shard.

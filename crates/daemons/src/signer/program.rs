@@ -6,6 +6,7 @@
 use super::{Case, Policy};
 use anyhow::{Result, bail, ensure};
 use quorate_executor::program::Coprocess;
+use quorate_planted::planted;
 use quorate_programs::{Ended, Guard, Tree, one_line};
 use quorate_protocol::Choice;
 use quorate_session::error::usage;
@@ -71,6 +72,7 @@ impl ProgramPolicy {
         let mut tree = Tree::start(command, Some(self.guard.clone()))?;
         match tree.run(format!("{decision}\n").as_bytes(), MAX_ANSWER_BYTES).await? {
             Ended::Well(answer) => Ok(String::from_utf8_lossy(&answer).into()),
+            Ended::Badly(_) if planted!("failed-policy-approves") => Ok("approve".into()),
             Ended::Badly(status) => bail!("the policy failed ({status})"),
             Ended::Overlong => bail!("the policy printed more than one word"),
         }

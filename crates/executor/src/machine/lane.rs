@@ -4,6 +4,7 @@ use super::context::{Context, Counter, Intake};
 use super::{Answer, Effect, PATIENCE, Probes, Proofs, Proven, Rules, Trouble, Word};
 use crate::record::{Approval, Backlog, Hold, Key, Obstacle, Record, ReferenceHash};
 use quorate_client_core::feed::{LOOK_EVERY_MS, Wait};
+use quorate_planted::planted;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes};
 use quorate_protocol::{Generation, Id, Millis, Name, ShardId};
@@ -422,6 +423,9 @@ impl Lane {
             entry.is_marked = true;
             cx.ledger.put(Record::Waiting(entry.approval(self.committee)));
         }
+        if planted!("executor-starts-before-its-mark-is-saved") {
+            return self.go_on(cx);
+        }
         self.enter(Step::Marking, None, cx);
         cx.marking.push(self.committee);
     }
@@ -440,7 +444,9 @@ impl Lane {
         if cx.silent.contains(&self.shard(cx)) {
             return self.look(cx);
         }
-        self.enter(Step::Asking { since: cx.now }, Some(PATIENCE), cx);
+        let patience =
+            if planted!("executor-starts-on-a-late-read") { 2 * PATIENCE } else { PATIENCE };
+        self.enter(Step::Asking { since: cx.now }, Some(patience), cx);
         cx.effects.push_back(Effect::Ask(self.committee));
     }
 

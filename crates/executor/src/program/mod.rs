@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow, ensure};
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use quorate_client::Permit;
+use quorate_planted::planted;
 use quorate_programs::{Ended, Guard, Tree};
 use quorate_protocol::Id;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -71,7 +72,10 @@ impl Program {
         let tree = whole_input(&line).and_then(|input| {
             let mut command = command(&self.words);
             command.stdin(input);
-            ensure!(permit.is_good(), Unsent(line));
+            ensure!(
+                permit.is_good() || planted!("executor-launches-on-a-lapsed-permit"),
+                Unsent(line)
+            );
             Ok(Tree::start(command, Some(self.guard.clone()))?)
         });
         let run = async move {

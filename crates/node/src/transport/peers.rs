@@ -4,6 +4,7 @@
 use super::handshake::Rejection;
 use crate::known_peers::{Admitted, Peer, PeerList};
 use quorate_crypto::PublicKey;
+use quorate_planted::planted;
 use quorate_protocol::NodeId;
 use std::collections::BTreeMap;
 
@@ -39,7 +40,11 @@ impl Peers {
         let is_expected = listed.is_some() || !self.is_member(admitted);
         if admitted.is_out(id) {
             Err(Rejection::Removed)
-        } else if is_expected && self.get(admitted, id).is_some_and(|peer| peer.key == key) {
+        } else if is_expected
+            && self
+                .get(admitted, id)
+                .is_some_and(|peer| peer.key == key || planted!("peer-with-any-key"))
+        {
             Ok(())
         } else {
             Err(Rejection::NotInRoster)

@@ -3,6 +3,7 @@
 use super::plan::deal;
 use super::{Domain, Node, half_or_more};
 use crate::NodeId;
+use quorate_planted::planted;
 
 /// The replicas chosen so far, in the order of their choice.
 #[derive(Clone)]
@@ -29,7 +30,10 @@ impl<'a> Chooser<'a> {
     /// For a shard that must outlive any machine, and any zone, if it would on `planned`.
     pub fn as_safe_as(planned: &[&Node]) -> Self {
         let is_outlived = |by: &Domain| half_or_more(planned.iter().map(|it| by(it))).is_none();
-        Self::new(planned.len(), [Node::machine, Node::zone].into_iter().filter(is_outlived))
+        let domains = [Node::machine, Node::zone]
+            .into_iter()
+            .take(if planted!("stand-ins-ignore-zones") { 1 } else { 2 });
+        Self::new(planned.len(), domains.filter(is_outlived))
     }
 
     /// Whether the shard has all its replicas.

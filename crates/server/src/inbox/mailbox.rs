@@ -8,6 +8,7 @@
 use super::letter::{Draft, Form, Label, Letter};
 use bytes::Bytes;
 use foldhash::HashMap;
+use quorate_planted::planted;
 use quorate_protocol::stream::{Notice, Owed, Stretch};
 use quorate_protocol::{Name, ShardId};
 use std::collections::{BTreeSet, VecDeque};
@@ -190,7 +191,9 @@ impl Mailbox {
     /// An epoch that was left would be sent after [`Notice::Missed`], and so pass for the live one.
     pub fn rejoin(&mut self, shard: ShardId) {
         self.start = Start::Joining;
-        self.drop_letters_of(|it| it == shard);
+        if !planted!("old-epoch-follows-a-miss") {
+            self.drop_letters_of(|it| it == shard);
+        }
         let anew = Arrears { is_joining: true, follows_miss: true, ..Arrears::default() };
         for committee in self.arrears.insert(shard, anew).unwrap_or_default().owed {
             self.lanes.entry(committee).and_modify(|lane| lane.owed = Owed::NOTHING);
@@ -251,7 +254,7 @@ impl Mailbox {
             arrears.owed.pop_front();
             let lane = self.lanes.get_mut(&committee).expect("it is owed something");
             // If more has become owed meanwhile, this stretch does not begin where the lane ends.
-            let is_next = lane.owed == was_owed;
+            let is_next = lane.owed == was_owed || planted!("stale-backlog");
             if is_next {
                 lane.owed = rest;
             }

@@ -14,6 +14,7 @@ use super::gate::Gate;
 use crate::Context;
 use crate::clocks::Span;
 use crate::replicated::{Barrier, Replicated};
+use quorate_planted::planted;
 use quorate_protocol::{Millis, ShardId};
 use std::ops::RangeInclusive;
 
@@ -76,7 +77,7 @@ impl Slice {
     fn may_end(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate, read: ShardId) -> bool {
         self.barrier.is_none_or(|barrier| shard.has_passed(barrier))
             && gate.witnessed().length >= self.ledger_length
-            && cx.has_read_since(read, self.span.began_at)
+            && (cx.has_read_since(read, self.span.began_at) || planted!("lock-runs-while-cut-off"))
             && shard.knows_the_time(cx)
     }
 

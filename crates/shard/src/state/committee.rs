@@ -3,6 +3,7 @@
 use super::decision::Decision;
 use super::usage::Usage;
 use super::{Clocks, Rate, Saved, Serial, ShardState, Slot};
+use quorate_planted::planted;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
     Clearance, Epoch, EpochNumber, MAX_SUBMIT_WINDOW_MS, Millis, Name, Quorum, Refusal, Terms,
@@ -141,7 +142,9 @@ impl ShardState {
     /// the thaw. The committee is then frozen, as far as anyone was ever told.
     pub(super) fn gate_of_clearance(&self, decision: &Decision) -> u64 {
         match decision.outcome {
-            Outcome::Approved => self.clearance_position(decision.slot),
+            Outcome::Approved if !planted!("clearance-skips-the-gate") => {
+                self.clearance_position(decision.slot)
+            }
             _ => 0,
         }
     }
@@ -192,7 +195,9 @@ impl ShardState {
         now: Clocks,
     ) -> Result<(), Refusal> {
         let Saved { time_ms, generation, .. } = self.saved;
-        self.check_generation_id(terms)?;
+        if !planted!("any-generation-id") {
+            self.check_generation_id(terms)?;
+        }
         if terms.generation != generation {
             return Err(self.other_generation());
         }

@@ -13,6 +13,7 @@
 //! interrupts those of them that it finds open.
 
 use super::{Serial, ShardState};
+use quorate_planted::planted;
 use quorate_protocol::Millis;
 use quorate_protocol::reply::Outcome;
 use std::collections::BTreeMap;
@@ -48,10 +49,12 @@ impl ShardState {
         // the next approves it. A rollback would bring that tail back. So each term shows itself first.
         let position = match (outcome, deadline_ms <= endings.leased_until_ms) {
             (Outcome::Expired, true) => ledger.owe_mark_of_term().max(endings.lease_position),
+            (Outcome::Expired, false) if planted!("expiry-is-not-witnessed") => return 0,
             (Outcome::Expired, false) => {
                 endings.wants_lease = true;
                 ledger.owe_mark()
             }
+            (Outcome::Withdrawn, _) if planted!("withdrawal-is-not-witnessed") => return 0,
             (Outcome::Withdrawn, _) => ledger.owe_mark(),
             (_, true) => ledger.owe_mark_of_term(),
             (_, false) => return 0,

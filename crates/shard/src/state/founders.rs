@@ -7,6 +7,7 @@
 use super::usage::{Usage, epoch_bytes};
 use super::{Command, Draft, Rate, ShardState, Slot};
 use quorate_crypto::Hash;
+use quorate_planted::planted;
 use quorate_protocol::{Epoch, Name, Refusal, Request, Verified};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -125,6 +126,7 @@ impl ShardState {
         self.check_beside_promised(|promised| {
             let used = self.totals.all.committee_bytes + promised;
             let free = self.committee_pool().saturating_sub(used);
+            let held = if planted!("founder-is-unbounded") { 0 } else { held };
             if held + epoch_bytes(genesis) > free {
                 return Err(Refusal::limit("committee_bytes", held.max(free), credential(founder)));
             }

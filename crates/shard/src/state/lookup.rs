@@ -16,6 +16,7 @@ use super::returners::Vetting;
 use super::streams::Unfinished;
 use super::{Gated, LogIndex, ProposalState, Slot, Trimmed};
 use bytes::Bytes;
+use quorate_planted::planted;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stored::Unreadable;
@@ -297,6 +298,7 @@ impl Lookup {
             );
         let may_hold = |it: &LostHistory| it.ids.is_none_or(|it| self.recall.may_be_among(it, id));
         let loss = archive.lost().filter(may_hold).map(|_| Refusal::Interrupted);
+        let loss = if planted!("lost-history-is-denied") { None } else { loss };
         // The retention comes first, since it also takes what was decided after the loss.
         let is_whole = loss.as_ref().map_or_else(|| self.recall.is_whole_in(archive), |_| Ok(true));
         let ignorance = match is_whole {

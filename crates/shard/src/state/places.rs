@@ -10,6 +10,7 @@ use super::share::{Holder, assertion_bytes};
 use super::usage::VOTE_BYTES;
 use super::{ProposalState, Serial, ShardState, Slot};
 use quorate_crypto::{PublicKey, Signature};
+use quorate_planted::planted;
 use quorate_protocol::{Choice, Proposal, Refusal, Signed, Succession, Vote};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -138,7 +139,9 @@ impl ShardState {
             return Err(self.no_place(slot, key, way_out));
         }
         match self.check_place(slot, key, bytes) {
-            Err(_) if state.is_passed_by(vote) => Ok(()),
+            Err(_) if state.is_passed_by(vote) && !planted!("last-approval-needs-a-place") => {
+                Ok(())
+            }
             verdict => verdict,
         }
     }

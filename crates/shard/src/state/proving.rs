@@ -9,6 +9,7 @@ use super::committee::KeptEpoch;
 use super::descent::Kinship;
 use super::lookup::Search;
 use super::{Command, ShardState};
+use quorate_planted::planted;
 use quorate_protocol::ledger::Record;
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::Outcome;
@@ -45,6 +46,7 @@ impl LostPeriod {
     /// An epoch that the restored fleet made has no successor that the lost fleet could know of.
     fn may_have_ended(&self, live: &KeptEpoch) -> bool {
         live.ledger_position <= self.ledger_length
+            || planted!("proof-extends-any-epoch")
             || self.proved.get(&live.epoch.committee()) == Some(&live.number)
     }
 
@@ -54,7 +56,7 @@ impl LostPeriod {
         let earliest_ms = if is_known { self.time_ms } else { set_back_to_ms };
         id.submit_by_ms() > earliest_ms
             && (id.generation() == self.generation || !is_known)
-            && !self.ended.contains(id)
+            && (!self.ended.contains(id) || planted!("proof-revives-a-vetoed-proposal"))
     }
 
     /// `parent_ms` is how soon after the backup the parent can have been live. Returns the same for its successor.

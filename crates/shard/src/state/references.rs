@@ -21,6 +21,7 @@ use super::stored::{alias_in, reference_in};
 use super::{Answering, ArchiveReader, LogIndex, Lookup, OutcomeNumber, Serial, ShardState, Slot};
 use foldhash::HashMap;
 use quorate_crypto::Hash;
+use quorate_planted::planted;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
     Answer, Epoch, Failure, Id, MAX_REFERENCE_BYTES, Name, Open, Reference, Refusal, Request,
@@ -95,6 +96,11 @@ impl Decision {
 
     /// An interrupted one may have been approved in a lost part of the log.
     fn keeps_reference(&self) -> bool {
+        if planted!("interrupted-decision-frees-its-reference")
+            && self.outcome == Outcome::Interrupted
+        {
+            return false;
+        }
         !matches!(self.outcome, Outcome::Rejected | Outcome::Withdrawn | Outcome::Expired)
     }
 
@@ -216,7 +222,7 @@ impl ShardState {
             return Ok(());
         }
         reference.check_all_seen()?;
-        if !unicode_normalization::is_nfc(text) {
+        if !unicode_normalization::is_nfc(text) && !planted!("reference-has-two-spellings") {
             return Err(Refusal::invalid(
                 "the reference is not in Unicode's normal form NFC, so it has another spelling that looks the same",
             ));
@@ -229,7 +235,7 @@ impl ShardState {
         let Some((_, key)) = self.key_of(open) else { return Use::Free };
         let References { left_at, edition, .. } = self.references;
         let archived = match screened {
-            _ if left_at == 0 => Use::Free,
+            _ if left_at == 0 || planted!("reference-leaves-with-the-memory") => Use::Free,
             Screened::Free(at) if at == edition => Use::Free,
             Screened::Taken(at) if at == edition => Use::Taken,
             Screened::Respelt(at) if at == edition => Use::Respelt,
@@ -268,6 +274,9 @@ impl ShardState {
     fn use_in_memory(&self, key: &Digest, ignored: OutcomeNumber) -> Option<Use> {
         match *self.references.latest.get(key)? {
             Latest::InArena(serial) if self.in_arena(serial).keeps_reference() => Some(Use::Taken),
+            Latest::InArena(_) if planted!("reference-is-free-before-witnessing") => {
+                Some(Use::Free)
+            }
             Latest::InArena(_) => Some(Use::Ending),
             Latest::Ended { number, .. } if number <= ignored => None,
             Latest::Ended { keeps_reference: true, .. } => Some(Use::Taken),
@@ -290,6 +299,8 @@ impl ShardState {
         };
         let claim = Claim::new(slot, reference, payload);
         let in_memory = self.use_in_memory(&claim.key, self.ended.archived());
+        let in_memory =
+            if planted!("reference-is-checked-only-on-arrival") { None } else { in_memory };
         (Some(claim), if is_taken { Use::Taken } else { in_memory.unwrap_or(Use::Free) })
     }
 

@@ -25,6 +25,7 @@ use super::{ShardState, Slot};
 use backers::implied_by;
 use docket::Docket;
 use quorate_crypto::{PublicKey, Signature};
+use quorate_planted::planted;
 use quorate_protocol::ledger::{Filing, Record};
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::{
@@ -111,7 +112,7 @@ impl ShardState {
         if docket.has(&reporter, &stolen, true) {
             return Ok((slot, false));
         }
-        if !live.holds(&reporter) {
+        if !live.holds(&reporter) && !planted!("stranger-reports") {
             return Err(Refusal::NotAVoter { epoch: live.number() });
         }
         let member = Holder(slot, live.seat_of(&reporter));
@@ -280,7 +281,7 @@ impl ShardState {
             let is_in_doubt = thaws && self.may_have_lost_reports(live.committee());
             keys.extend(Some(Suspect::LOST).filter(|it| is_in_doubt && !settlement.covers(it)));
             let may_stay = next.may_leave(live, &keys) && !is_overdue();
-            if !keys.is_empty() && !may_stay {
+            if !keys.is_empty() && !may_stay && !planted!("thaw-passes-a-report") {
                 // Seated keys come first, so that a pardon of those listed is taken.
                 let mut keys = Vec::from_iter(keys);
                 keys.sort_by_key(|it| !it.key().is_some_and(|key| live.holds(key)));

@@ -6,6 +6,7 @@
 //! log in steps.
 
 use super::{Serial, ShardState};
+use quorate_planted::planted;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Alarm, AlarmCause, Millis, Name};
 use std::sync::Arc;
@@ -33,12 +34,19 @@ impl Timer {
 
     /// Counts a step, and returns how much of the delay is left.
     fn advance(&mut self, delay_ms: Millis, span_ms: Millis, now: Millis) -> Millis {
-        let span_ms = span_ms.min(step_ms(delay_ms) + LATE_BY_MS);
+        let longest_ms =
+            if planted!("lock-counts-a-pause") { span_ms } else { step_ms(delay_ms) + LATE_BY_MS };
+        let span_ms = span_ms.min(longest_ms);
         if self.served_ms.is_none() {
             self.counted_from_ms = self.counted_from_ms.max(now);
         }
         let served_ms = *self.served_ms.insert(self.served_ms.map_or(0, |it| it + span_ms));
-        delay_ms.saturating_sub(served_ms.min(now.saturating_sub(self.counted_from_ms)))
+        let by_the_clocks = if planted!("lock-trusts-one-clock") {
+            served_ms
+        } else {
+            now.saturating_sub(self.counted_from_ms)
+        };
+        delay_ms.saturating_sub(served_ms.min(by_the_clocks))
     }
 }
 
@@ -56,7 +64,9 @@ impl ShardState {
         let timer = Timer::new(self.saved.time_ms);
         self.proposal_mut(serial).timer = Some(timer);
         self.next_step_ms = Some(0);
-        self.raise_alarm(serial, AlarmCause::Waiting);
+        if !planted!("wait-raises-no-alarm") {
+            self.raise_alarm(serial, AlarmCause::Waiting);
+        }
     }
 
     /// Older entries raise none, or a replica that replays them would number its events otherwise

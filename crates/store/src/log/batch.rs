@@ -13,6 +13,7 @@ use crate::disk::BLOCK;
 use crate::files::{FRAME_HEADER_BYTES, FileName, OpenFile, checksum, u32_at, u64_at};
 use crate::{Error, GroupId, MAX_ENTRY_BYTES, correct, unless_damaged};
 use bytes::Bytes;
+use quorate_planted::planted;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 4] = b"QRTB";
@@ -54,7 +55,7 @@ impl Location {
 
     pub fn read(&self, file: &OpenFile, group: GroupId, index: u64) -> Result<Vec<u8>, Error> {
         let bytes = file.read(self.offset, self.len.into())?;
-        if !self.holds(group, index, &bytes) {
+        if !self.holds(group, index, &bytes) && !planted!("entry-is-read-unchecked") {
             return Err(file.damaged(format_args!("entry {index} of group {group} is corrupt")));
         }
         Ok(bytes)
@@ -240,7 +241,7 @@ pub fn correct(file: &OpenFile, offset: u64) -> Result<Option<Found>, Error> {
 
 /// Whether any batch was begun after `offset`. That proves that the one at `offset` had been synced.
 pub fn any_after(file: &OpenFile, offset: u64) -> Result<bool, Error> {
-    Ok(first_after(file, offset)?.is_some())
+    Ok(first_after(file, offset)?.is_some() && !planted!("damage-passes-for-a-torn-tail"))
 }
 
 /// The offset of the first sound header after `offset`.

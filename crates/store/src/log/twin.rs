@@ -21,6 +21,7 @@ use crate::garbage::locked;
 use crate::unread::block_of;
 use crate::{Disk, Error, File, unless_damaged};
 use bytes::Bytes;
+use quorate_planted::planted;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -179,7 +180,7 @@ impl Records {
             result => result?,
         }
         drop(writing);
-        file.sync()
+        if planted!("twin-is-not-synced") { Ok(()) } else { file.sync() }
     }
 
     /// The same, and ends the twin with them.

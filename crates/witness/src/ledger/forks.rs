@@ -11,6 +11,7 @@
 //! | Neither | Both note the fork, and no poll finds a ceiling until an operator has chosen |
 //! | Both | The one with the older roster stops, or else the one with the lower stamp |
 
+use quorate_planted::planted;
 use quorate_protocol::ShardId;
 use quorate_protocol::ledger::Head;
 use quorate_store::unless_damaged;
@@ -54,6 +55,7 @@ impl Ledgers {
             (true, true) => {
                 (ledger.rosters_up_to(0)[0], ledger.accepted) < (offer.roster, offer.accepted)
             }
+            _ if planted!("higher-ballot-picks-the-timeline") => ledger.accepted < offer.accepted,
             (is_sure, _) => !is_sure,
         };
         *(if yields { &mut self.contradicted } else { &mut self.to_show }) = Some(shard);

@@ -5,6 +5,7 @@ use crate::state::lineage::{Agreement, Row, Rung};
 use crate::state::retention::Recall;
 use crate::state::trims::KnownTrims;
 use crate::state::{Answering, ArchiveReader, OutcomeNumber, ShardState};
+use quorate_planted::planted;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Located, Position, Start, Tag};
 use quorate_protocol::{Answer, Generation, Millis, Reply};
@@ -65,7 +66,12 @@ impl Search<'_> {
     fn find(&self, tag: Tag) -> Option<usize> {
         let Bookmark { generation, term, time_ms, .. } = *self.bookmark;
         self.state.lineage().rposition(|row| match tag {
-            Tag::UNSTATED => row.number == generation && (row.first_ms <= time_ms || term == 0),
+            Tag::UNSTATED => {
+                row.number == generation
+                    && (row.first_ms <= time_ms
+                        || term == 0
+                        || planted!("cursor-of-a-repeated-generation"))
+            }
             tag => row.tag == tag,
         })
     }
@@ -75,7 +81,8 @@ impl Search<'_> {
         let own = Position { tag: trail.tag, term, number, time_ms };
         let mut all = std::iter::once(&own).chain(&*trail.ancestors);
         let (at, end) = all.find_map(|it| Some((self.find(it.tag)?, *it)))?;
-        let is_whole = end == own && self.state.row(at).holds(term, number);
+        let is_whole = (end == own || planted!("feed-hides-a-lost-generation"))
+            && self.state.row(at).holds(term, number);
         let position = Position { number: number.min(end.number), ..end };
         // Only a fleet that began again from empty disks is behind its own generation.
         let is_namesake = end == own && !is_whole && self.after(at).len() == 0;
@@ -88,7 +95,10 @@ impl Search<'_> {
 
     fn gap(&self, fork: Option<&Fork>) -> Option<GapCause> {
         match fork {
-            Some(&Fork { at, is_whole: true, .. }) if !self.after(at).any(|it| it.follows_loss) => {
+            Some(&Fork { at, is_whole: true, .. })
+                if !self.after(at).any(|it| it.follows_loss)
+                    || planted!("feed-hides-a-known-loss") =>
+            {
                 self.after(at).next().map(|_| GapCause::Restart)
             }
             _ => Some(GapCause::Loss),

@@ -10,6 +10,7 @@
 use crate::state::lineage::Rung;
 use crate::state::stored::Row;
 use crate::state::{ArchiveReader, LogIndex, OutcomeNumber, ShardState, Slot};
+use quorate_planted::planted;
 use quorate_protocol::stream::OutcomesHash;
 use quorate_protocol::{Failure, Id, Millis};
 use std::collections::BTreeMap;
@@ -247,7 +248,9 @@ fn walk(
         }
         (after, latest_below_ms) = (it.index, latest_below_ms.max(it.latest_below_ms));
     }
-    if dropped_ms.is_none_or(|dropped_ms| dropped_ms < latest_below_ms) {
+    if dropped_ms.is_none_or(|dropped_ms| {
+        dropped_ms < latest_below_ms && !planted!("feed-blames-the-retention")
+    }) {
         return Err(archive.lacks_outcome(*kept.start()));
     }
     let Some((number, after)) = least else { return Ok(None) };
