@@ -1,0 +1,201 @@
+//! Decides whether a data directory is the one on which its node last ran.
+//!
+//! A node can be shown the wrong directory: a bare mount point, the copy that it once refilled under one,
+//! or the original after a move to a new disk. Each of those lacks what the node has confirmed since. So
+//! the node keeps a [`Token`] both in its directory and in its list of peers, which lies elsewhere, and a
+//! directory counts only if it holds the token that the list names. No date has any say.
+//!
+//! The node renews the token at each start on a directory that counts, and when it has caught up on one
+//! that did not. It does so before it tells any peer anything, in three durable steps:
+//!
+//! 1. It leaves the [next](Token::next) token in the directory, beside the old one.
+//! 2. It names that token in the list.
+//! 3. It removes the directory's other tokens.
+//!
+//! The directory holds the list's token after each step, so a crash at any point changes no verdict. A
+//! start on a directory that does not count renews nothing, so the true disk counts once it is mounted.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Names one start of a node on one directory, as `LINE-NUMBER-RANDOM`.
+///
+/// The line is drawn once for an empty directory, and its copies inherit it. The number counts starts.
+/// Both serve only to explain why a directory does not count. Release 0.9.0 drew just a line.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Token(pub String);
+
+impl Token {
+    /// The token that follows the one that the list names, for a directory that holds `held`.
+    ///
+    /// It sorts after the tokens of its line. Release 0.9.0 reads only a directory's first token, so it
+    /// is not misled by a renewal that never reached the list.
+    pub fn next(named: Option<&Self>, held: &BTreeSet<Self>, random: u64) -> Self {
+        let own = named.filter(|it| held.contains(it)).or(held.first());
+        let line = own.map_or_else(|| format!("{random:016x}"), |it| it.line().into());
+        let last = held.iter().chain(named).map(Self::number).max().unwrap_or(0);
+        Self(format!("{line}-{:010}-{random:016x}", last.saturating_add(1)))
+    }
+
+    fn line(&self) -> &str {
+        self.0.split_once('-').map_or(&self.0, |(line, _)| line)
+    }
+
+    fn number(&self) -> u32 {
+        self.0.split('-').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0)
+    }
+}
+
+/// What a node's list of peers says of its data directory.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Listed {
+    /// The node has been made, and has never started.
+    NeverRan,
+    /// The list is missing or damaged, or names no directory.
+    Nothing,
+    /// The node last counted on the directory that holds this token.
+    Token(Token),
+}
+
+/// What a directory's stores and marks show.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Contents {
+    /// It holds only what it was given when its node was made.
+    New,
+    /// It lacks ledgers, or it has lacked them and its node has not caught up on it since.
+    Lost,
+    /// A node has caught up on it at some time.
+    Ledgers,
+}
+
+/// What a start finds in a data directory.
+#[derive(Debug, Clone)]
+pub struct Found {
+    /// Whether it has any data.
+    pub contents: Contents,
+    /// It holds more than one only if a renewal was cut short.
+    pub tokens: BTreeSet<Token>,
+    /// An operator has said, since the node's last start, that the node last ran on it.
+    pub is_trusted: bool,
+}
+
+/// Why a directory counts as its node's disk, or why it does not.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Verdict {
+    /// The node has never run, and the directory was made with it.
+    First,
+    /// The node last ran on it.
+    Own,
+    /// The list cannot tell, and an operator has said that the node last ran on it.
+    Trusted,
+    /// It has no data that counts.
+    Empty,
+    /// The node has since caught up on a directory that shares no past with it.
+    Another,
+    /// The node has since run on a copy of it, or on its original.
+    Older,
+    /// The list names no directory.
+    Unlisted,
+    /// The list is from before the directory's last start, so it may have missed a later one elsewhere.
+    ListIsOlder,
+    /// The list says that the node has never run, so it does not last from one start to the next.
+    ListIsUnused,
+}
+
+impl Verdict {
+    /// Whether the node starts with its own data. Otherwise it is blank until it has caught up.
+    pub fn counts(self) -> bool {
+        matches!(self, Self::First | Self::Own | Self::Trusted)
+    }
+
+    /// Whether only an operator can know if the node last ran on the directory.
+    pub fn is_unproven(self) -> bool {
+        matches!(self, Self::Unlisted | Self::ListIsOlder | Self::ListIsUnused)
+    }
+}
+
+/// Judges a directory by its node's list. An operator's word counts only where the list cannot tell.
+pub fn judge(listed: &Listed, found: &Found) -> Verdict {
+    let is_named = matches!(listed, Listed::Token(it) if found.tokens.contains(it));
+    let verdict = match (found.contents, listed) {
+        // The first start may have been cut short after it had named the directory.
+        (Contents::New, _) if is_named || *listed == Listed::NeverRan => Verdict::First,
+        (Contents::New | Contents::Lost, _) => Verdict::Empty,
+        (Contents::Ledgers, _) if is_named => Verdict::Own,
+        (Contents::Ledgers, Listed::NeverRan) => Verdict::ListIsUnused,
+        (Contents::Ledgers, Listed::Nothing) => Verdict::Unlisted,
+        (Contents::Ledgers, Listed::Token(named)) => {
+            let kin = found.tokens.iter().filter(|it| it.line() == named.line());
+            match kin.map(Token::number).min() {
+                None => Verdict::Another,
+                Some(number) if number <= named.number() => Verdict::Older,
+                Some(_) => Verdict::ListIsOlder,
+            }
+        }
+    };
+    if found.is_trusted && verdict.is_unproven() { Verdict::Trusted } else { verdict }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Contents::{Ledgers, Lost, New};
+    use super::Verdict::*;
+    use super::*;
+
+    fn tokens(names: &str) -> BTreeSet<Token> {
+        names.split_whitespace().map(|it| Token(it.into())).collect()
+    }
+
+    #[test]
+    fn each_list_and_directory_has_its_verdict_with_and_without_an_operators_word() {
+        let named = |it: &str| Listed::Token(Token(it.into()));
+        for (listed, contents, held, verdicts) in [
+            (Listed::NeverRan, New, "", [First; 2]),
+            (Listed::NeverRan, New, "a-1-x", [First; 2]),
+            (named("a-1-x"), New, "a-1-x", [First; 2]),
+            (named("a-1-x"), New, "", [Empty; 2]),
+            (Listed::Nothing, New, "", [Empty; 2]),
+            (Listed::NeverRan, Lost, "", [Empty; 2]),
+            (Listed::Nothing, Lost, "", [Empty; 2]),
+            (named("a-5-x"), Lost, "a-5-x", [Empty; 2]),
+            (named("a-5-x"), Ledgers, "a-5-x", [Own; 2]),
+            (named("a-5-x"), Ledgers, "a-5-x a-6-y", [Own; 2]),
+            (named("a-6-y"), Ledgers, "a-5-x a-6-y", [Own; 2]),
+            (named("a"), Ledgers, "a", [Own; 2]),
+            (named("a"), Ledgers, "a a-1-x", [Own; 2]),
+            (named("a-1-x"), Ledgers, "a", [Older; 2]),
+            (named("a-6-y"), Ledgers, "a-5-x", [Older; 2]),
+            (named("a-6-y"), Ledgers, "a-6-z", [Older; 2]),
+            (named("a-6-y"), Ledgers, "a-5-x a-7-z", [Older; 2]),
+            (named("a-5-x"), Ledgers, "b-9-x", [Another; 2]),
+            (named("a-5-x"), Ledgers, "", [Another; 2]),
+            (named("a"), Ledgers, "b", [Another; 2]),
+            (named("a-5-x"), Ledgers, "a-6-y", [ListIsOlder, Trusted]),
+            (named("a"), Ledgers, "a-1-x", [ListIsOlder, Trusted]),
+            (Listed::Nothing, Ledgers, "a-5-x", [Unlisted, Trusted]),
+            (Listed::Nothing, Ledgers, "", [Unlisted, Trusted]),
+            (Listed::NeverRan, Ledgers, "a-5-x", [ListIsUnused, Trusted]),
+        ] {
+            let verdict =
+                |is_trusted| judge(&listed, &Found { contents, tokens: tokens(held), is_trusted });
+            assert_eq!([false, true].map(verdict), verdicts, "{listed:?}, {contents:?}, {held:?}");
+        }
+    }
+
+    #[test]
+    fn the_next_token_keeps_its_directorys_line_and_sorts_after_it() {
+        for (named, held, next) in [
+            ("", "", "00000000000000ff-0000000001"),
+            ("a-0000000009-x", "", "00000000000000ff-0000000010"),
+            ("a", "a", "a-0000000001"),
+            ("b-0000000009-x", "a-0000000002-x b-0000000009-x", "b-0000000010"),
+            ("b-0000000009-x", "a-0000000002-x", "a-0000000010"),
+            ("a-0000000002-x", "a-0000000002-x a-0000000003-x", "a-0000000004"),
+        ] {
+            let held = tokens(held);
+            let drawn = Token::next(tokens(named).first(), &held, 255);
+            assert_eq!(drawn.0, format!("{next}-00000000000000ff"));
+            assert!(held.iter().all(|it| *it < drawn));
+        }
+    }
+}
