@@ -7,6 +7,7 @@
 //!
 //! - A [`Reader`] follows a [`Committee`]'s chain. Only a check makes a [`VerifiedCertificate`].
 //! - [`feed`] says where a reader begins, and which approval may be paid when.
+//! - [`Held`] says why an approval must not be acted on, and what ends that.
 //! - A [`watch`] tells each event, through any outage or restart.
 //! - [`guards`] say when a signer abstains, and what a rotation must explain.
 //! - [`Doubts`] are the writes of which a copy may still take effect. [`equals`] finds what an open would repeat.
@@ -24,6 +25,7 @@ pub mod equals;
 mod error;
 pub mod feed;
 pub mod guards;
+mod holds;
 pub mod leavers;
 mod permit;
 pub mod plan;
@@ -40,6 +42,7 @@ pub mod written;
 pub use changes::{ChangeError, Changes};
 pub use doubts::Doubts;
 pub use error::Error;
+pub use holds::{Held, HoldCause};
 pub use permit::{Moment, PERMIT_MS, Permit, Permits};
 pub use service::{Live, Place, Service};
 pub use trust::{Committee, Committees, Learned, Reader, Roster, VerifiedCertificate};

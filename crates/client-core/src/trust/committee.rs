@@ -2,8 +2,9 @@
 
 use crate::error::require;
 use crate::leavers::Leavers;
-use crate::{Error, Reader, Service, VerifiedCertificate, lock};
+use crate::{Error, Held, Reader, Service, VerifiedCertificate, lock};
 use quorate_crypto::Hash;
+use quorate_protocol::reply::{Outcome, Revocation};
 use quorate_protocol::{Clearance, Epoch, EpochNumber, Failure, Name, Refusal};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -69,6 +70,15 @@ impl Committee {
     pub fn clearance(&self, of: &VerifiedCertificate, is_revoking: bool) -> Option<Clearance> {
         let it = lock(&self.0);
         it.leavers.judge(of, of.clearance(&it.head)).map(|found| found.held_if(is_revoking))
+    }
+
+    /// The cause and the remedy, if that [clearance](Self::clearance) holds the approval. `revocation` is what
+    /// the last [`Reader::live`] has shown.
+    pub fn held(&self, of: &VerifiedCertificate, revocation: Option<Revocation>) -> Option<Held> {
+        let it = lock(&self.0);
+        let all =
+            || Held::of_committee(&it.head, revocation).filter(|_| of.outcome == Outcome::Approved);
+        Held::of_keys(of, &it.head, &it.leavers).or_else(all)
     }
 
     /// Its name.

@@ -2,7 +2,7 @@
 
 use super::{HELD, NOTHING};
 use crate::desk::{Desk, ONE_NODE, treasury};
-use quorate_client::{Client, ClusterFile, Turn};
+use quorate_client::{Client, ClusterFile, HoldCause, Turn};
 use quorate_protocol::Clearance;
 
 impl Desk {
@@ -16,9 +16,10 @@ impl Desk {
         id
     }
 
-    /// How a wait and a library's feed judge the first approval, which is `id`.
+    /// How a wait, a pin and a library's feed judge the first approval, which is `id`.
     #[track_caller]
-    fn expect_clearance(&self, id: &str, expected: Clearance) {
+    fn expect_hold(&self, id: &str, cause: Option<HoldCause>) {
+        let expected = cause.map_or(Clearance::Clear, HoldCause::clearance);
         let code = if expected == Clearance::Clear { 0 } else { HELD };
         self.exits(code, &format!("quorate decision wait treasury {id}"), "");
         let shown = self.json(&format!("quorate decision show treasury {id}"));
@@ -28,6 +29,9 @@ impl Desk {
             let client = Client::new(&file, Default::default())?;
             let genesis = serde_json::from_value(shown["genesis"].clone())?;
             let pin = client.reader().committee("treasury".parse()?, genesis, None).await?;
+            let certificate = client.reader().certificate(&pin, id.parse()?).await?;
+            let live = client.reader().live(&pin).await?;
+            assert_eq!(pin.held(&certificate, live.revocation).map(|it| it.cause), cause);
             let mut feed =
                 client.approvals_of([pin], Default::default(), Default::default()).await?;
             match feed.next().await? {
@@ -46,7 +50,7 @@ fn a_thief_is_not_paid_while_the_recovery_that_revokes_his_keys_waits() {
     let recovery = desk.begin_recovery();
     let id = desk.approve("treasury", "loot", "carol bob");
     assert_eq!(desk.execute(HELD, "", "waiting to revoke a key"), NOTHING);
-    desk.expect_clearance(&id, Clearance::Frozen);
+    desk.expect_hold(&id, Some(HoldCause::UnfinishedRevocation));
     desk.exits(0, "quorate decision list treasury --all", "HELD");
 
     desk.json(&format!("quorate rotation veto treasury {recovery} -k carol.key -k bob.key"));
@@ -56,12 +60,22 @@ fn a_thief_is_not_paid_while_the_recovery_that_revokes_his_keys_waits() {
         "the thief's veto pays him"
     );
     desk.rotate("--pardon carol.pub");
-    desk.expect_clearance(&id, Clearance::Clear);
+    desk.expect_hold(&id, None);
     assert_eq!(desk.execute(0, "", ""), ["loot"]);
 }
 
 #[test]
-fn nor_once_the_guardians_have_approved_it_and_the_new_members_have_yet_to() {
+fn a_pin_tells_a_freeze_from_a_revoked_key() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.approve("treasury", "loot", "carol bob");
+    desk.rotate("--freeze");
+    desk.expect_hold(&id, Some(HoldCause::Frozen));
+    desk.rotate("--revoke carol.pub");
+    desk.expect_hold(&id, Some(HoldCause::RevokedKey));
+}
+
+#[test]
+fn a_thief_is_not_paid_once_the_guardians_have_approved_it_and_the_new_members_have_yet_to() {
     let desk = treasury(ONE_NODE);
     desk.rotate("--guardian dana.pub -k dana.key");
     desk.json("quorate rotation propose treasury --revoke carol.pub --approve -k dana.key");
@@ -100,7 +114,7 @@ fn every_payer_holds_the_approvals_of_a_key_that_left_in_a_freeze() {
         desk.ok(&format!("quorate verify --approved {old} rent.json"));
     }
     assert_eq!(desk.execute(HELD, "", "retired in an incident"), ["rent"]);
-    desk.expect_clearance(&id, Clearance::Revoked);
+    desk.expect_hold(&id, Some(HoldCause::LeftInFreeze));
     desk.ok(&format!("quorate decision wait treasury {honest}"));
     desk.json("quorate committee history treasury --out chain.json");
     desk.exits(HELD, "quorate verify --approved chain.json loot.json", "left in a freeze");
