@@ -99,6 +99,13 @@ pub struct Ordered {
     pub roster_version: u64,
 }
 
+/// What a founding must name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Founding {
+    /// The shard's present generation. If the name is taken, it is the one that that genesis names, if any.
+    pub generation_id: Option<GenerationId>,
+}
+
 /// A reply with no wrapper, since its route says what it is.
 #[derive(Debug, Serialize, JsonSchema)]
 #[serde(untagged)]
@@ -127,6 +134,7 @@ pub enum ReplyBody {
     Outcomes(Box<stream::Outcomes>),
     Located(Box<stream::Located>),
     Reports(Box<Reports>),
+    Founding(Founding),
 }
 
 impl From<Reply> for ReplyBody {
@@ -151,6 +159,7 @@ impl From<Reply> for ReplyBody {
             Reply::Located(located) => Self::Located(located),
             Reply::Notices(_) | Reply::Progress(_) => unreachable!("no route of the API asks"),
             Reply::Reports(reports) => Self::Reports(reports),
+            Reply::Founding { generation_id } => Self::Founding(Founding { generation_id }),
             Reply::Roster(history) => Self::Roster(history),
             Reply::Ordered { roster_version } => Self::Ordered(Ordered { roster_version }),
         }

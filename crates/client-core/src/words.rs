@@ -163,7 +163,7 @@ pub fn facts(config: &Config) -> Vec<(&'static str, String)> {
         ("survives", resilience(config)),
     ];
     let revoked =
-        (!config.revoked.is_empty()).then(|| ("revoked", count(config.revoked.len(), "key")));
+        config.has_revoked_any().then(|| ("revoked", count(config.revoked_keys().count(), "key")));
     let stop = config.stop_threshold.map(|it| ("stops", format!("at reports of weight {it}")));
     let named = config.rules.iter().map(|it| rule(it.name, config));
     named.chain(rules).chain(stop).chain(safeguards(config)).chain(revoked).collect()

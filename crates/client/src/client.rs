@@ -5,7 +5,7 @@ use crate::dispatch::{self, Dialer, Job, Sink};
 use crate::limits::Lines;
 use crate::lists::Omissions;
 use crate::service::Knowledge;
-use crate::{ClusterFile, ConfigError, Options, Permit};
+use crate::{ClusterFile, ConfigError, Error, Options, Permit};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::fleet::{RosterHistory, SignedOrder};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
@@ -23,6 +23,17 @@ pub const SUBMIT_WINDOW_MS: Millis = 60_000;
 /// A random nonce, as a [pardon](quorate_protocol::Pardon::after) needs.
 pub fn nonce() -> Nonce {
     Nonce(rand::random())
+}
+
+/// Reads the answer to a [`Request::Founding`].
+///
+/// A node of 0.9.0 does not know that request. Its fleet is at level 7, and so takes a founding that names
+/// no generation.
+pub fn generation_to_found_in(answer: Answer) -> Result<Option<GenerationId>, Failure> {
+    match answer {
+        Err(Failure::Refused(Refusal::Invalid { .. })) => Ok(None),
+        answer => of_kind!(answer?, Reply::Founding { generation_id } => generation_id),
+    }
 }
 
 /// Fresh terms for an open or proposal that is sent at once, and expires after `life_ms`.
@@ -236,7 +247,18 @@ impl Client {
         ask!(self, Request::Prove(Arc::new(chain)), Reply::Committee(view) => view)
     }
 
-    /// Founds a committee, from a genesis that every founder has signed.
+    /// The first epoch of a new committee, for its founders to sign.
+    ///
+    /// It names the present generation of its shard. If another begins before it is founded, it is refused
+    /// as `interrupted`, so ask again. If the name is taken by the same `config`, it is that genesis.
+    pub async fn first_epoch(&self, committee: Name, config: Config) -> Result<Epoch, Error> {
+        let generation_id =
+            generation_to_found_in(self.call(Request::Founding { committee }).await.answer)?;
+        Epoch::first_in(generation_id, self.trust().network, committee, config)
+            .map_err(|why| Error::Invalid(why.to_string()))
+    }
+
+    /// Founds a committee, from a [first epoch](Self::first_epoch) that every founder has signed.
     pub async fn found(&self, genesis: Link) -> Result<CommitteeView, Failure> {
         ask!(self, Request::Found(Arc::new(genesis)), Reply::Committee(view) => view)
     }

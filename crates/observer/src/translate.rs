@@ -86,7 +86,7 @@ pub fn epoch(epoch: &Epoch) -> record::Epoch {
         max_life: span(config.max_life_ms),
         frozen: config.frozen,
         safeguards: config.safeguards.as_ref().map(safeguards).map(Box::new),
-        revoked: config.revoked.iter().map(key).collect(),
+        revoked: config.revoked_keys().map(key).collect(),
         reporting: record::Reporting {
             stop_threshold: config.stop_threshold,
             reported: config

@@ -90,7 +90,7 @@ impl Clearance {
     /// No epoch seats a key that it has revoked, so the live epoch's own approvals rest on none.
     #[inline]
     pub fn whoever_signed(live: &Epoch, captured: EpochNumber) -> Option<Self> {
-        (captured == live.number() || live.config().revoked.is_empty())
+        (captured == live.number() || !live.config().has_revoked_any())
             .then(|| Self::if_sound(live))
     }
 
@@ -110,7 +110,7 @@ impl Clearance {
     ///
     /// They would pay on the proof alone, and never read the epoch that revoked the key.
     pub fn is_fenced(self, live: &Epoch) -> bool {
-        self != Self::Clear && !live.config().revoked.is_empty()
+        self != Self::Clear && live.config().has_revoked_any()
     }
 
     #[inline]

@@ -63,6 +63,11 @@ pub enum Reply {
     Progress(Progress),
     Located(Box<Located>),
     Reports(Box<crate::Reports>),
+    /// The shard's present generation. If the name is taken, it is the one that that genesis names, if any,
+    /// so that whoever founds the same committee again signs the same bytes.
+    Founding {
+        generation_id: Option<crate::GenerationId>,
+    },
 }
 
 /// How far a shard's log has come. A copy that has come as far holds all that was acknowledged by then.

@@ -86,6 +86,8 @@ pub enum Request {
     Reports { committee: Name },
     /// `Proposal`, which has executed or begun its wait.
     Enact(Box<Approved>),
+    /// `Founding`: the generation that a founding of this name must [name](crate::Epoch::first_in).
+    Founding { committee: Name },
 }
 
 /// What a list or a watch is about.
@@ -162,6 +164,7 @@ impl Request {
             Self::Vote(Vote { committee, .. })
             | Self::Committee { committee }
             | Self::Reports { committee }
+            | Self::Founding { committee }
             | Self::Chain { committee, .. }
             | Self::Item { committee, .. }
             | Self::Certificate { committee, .. }
@@ -224,6 +227,8 @@ impl Request {
                 Route::Shard(query.shard)
             }
             Self::Notices(asked) => Route::Shard(asked.shard),
+            // The witnesses answer it, since a leader of level 7 may not know the request.
+            Self::Founding { .. } => Route::AnyNode,
             _ => self.committee().map_or(Route::AnyNode, |name| Route::Shard(name.shard(shards))),
         }
     }

@@ -241,6 +241,7 @@ oneofs! {
     Request in request {
         Vote, Open, Propose, Found, Order, Prove, Outcomes, Report, Enact;
         Reports { committee }
+        Founding { committee }
         Committee { committee }
         Chain { committee, from, limit, times }
         Item { committee, subject, id, wait_ms, generation_id }
@@ -284,6 +285,7 @@ oneofs! {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,
         Network, Fleet, Roster, Outcomes, Located, Reports;
         Ordered { roster_version }
+        Founding { generation_id }
         HeldCertificate { certificate, clearance },
         not Notices, not Progress
     }

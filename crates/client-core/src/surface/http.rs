@@ -9,7 +9,7 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{FeedQuery, Outcomes};
-use quorate_protocol::{EpochNumber, Failure, Id, Name, Refusal};
+use quorate_protocol::{EpochNumber, Failure, GenerationId, Id, Name, Refusal};
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 
@@ -40,6 +40,19 @@ impl Host {
                 self.fetch(get).await
             }
             answer => answer,
+        }
+    }
+
+    /// A node of 0.9.0 has no such route, which reads as `forbidden`. Its fleet is at level 7, and so takes
+    /// a founding that names no generation.
+    pub async fn generation_to_found_in(&self, name: Name) -> Result<Option<GenerationId>, Error> {
+        #[derive(serde::Deserialize)]
+        struct Founding {
+            generation_id: Option<GenerationId>,
+        }
+        match self.get(Ask::get(format!("/committees/{name}/founding"), Value::Null)).await {
+            Err(Error::Failure(Failure::Refused(Refusal::Forbidden { .. }))) => Ok(None),
+            answer => answer.map(|it: Founding| it.generation_id),
         }
     }
 

@@ -15,8 +15,8 @@ use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{self, Opened};
 use quorate_protocol::{
-    Epoch, EpochNumber, Id, Millis, Name, Open, Proposal, Proposals, Reference, ShardId, Signed,
-    Subject,
+    Config, Epoch, EpochNumber, Id, Millis, Name, Open, Proposal, Proposals, Reference, ShardId,
+    Signed, Subject,
 };
 use serde_json::{Value, json};
 use std::any::Any;
@@ -69,6 +69,13 @@ impl Session {
             // The last verified epoch, or null if that has the hash `unless`.
             "head"(committee: Handle, unless: Option<Hash>) =>
                 Some(pin(committee)?.head()).filter(|it| Some(it.hash()) != unless),
+
+            // For its founders to sign. It names the generation that its shard is in.
+            "first_epoch"(name: Name, config: Config) => {
+                let generation_id = reader.service.generation_to_found_in(name).await?;
+                let network = self.roster.learned().trust.network;
+                Epoch::first_in(generation_id, network, name, config).map_err(invalid)?
+            },
 
             // The methods of `Reader`.
             "committee"(name: Name, genesis: Option<Hash>, trusted: Option<Arc<Epoch>>) =>

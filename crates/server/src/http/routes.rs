@@ -3,7 +3,7 @@
 use super::streams::{self, FeedParameters, InboxParameters};
 use super::table::{Route, Table};
 use axum::routing::get;
-use quorate_api::json::{LiveEpoch, Ordered};
+use quorate_api::json::{Founding, LiveEpoch, Ordered};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain};
@@ -26,7 +26,13 @@ fn committees(table: Table) -> Table {
     let list = Route("listCommittees", "/v1/committees", "List live epochs by name");
     let read = Route("getCommittee", "/v1/committees/{committee}", "Read the live epoch");
     let chain = Route("getChain", "/v1/committees/{committee}/chain", "Read a page of the chain");
+    let founding = Route(
+        "getFounding",
+        "/v1/committees/{committee}/founding",
+        "Read the generation that a founding of this name must name",
+    );
     table
+        .get::<_, Founding>(founding, |Named { committee }| Request::Founding { committee })
         .post::<_, LiveEpoch>(found, Request::Found)
         .post::<_, LiveEpoch>(prove, Request::Prove)
         .get::<_, Committees>(list, |CommitteesPage { key, after, limit }| Request::Committees {

@@ -151,6 +151,7 @@ impl ShardState {
                 Ok(self.done(request, Ok(Some(Reply::Progress(self.progress())))))
             }
             Request::Committees { .. }
+            | Request::Founding { .. }
             | Request::Network
             | Request::Fleet
             | Request::Roster { .. } => Err(Refusal::invalid("no shard answers this request")),

@@ -304,7 +304,7 @@ impl Page {
             }
             Source::Inherited(inherited) => inherited.committees().collect(),
             Source::Archive { wanted, .. } => {
-                let needs_old = |live: &Epoch| self.proofs || !live.config().revoked.is_empty();
+                let needs_old = |live: &Epoch| self.proofs || live.config().has_revoked_any();
                 let rotated = wanted.iter().flatten().filter(|it| it.number() > 1 && needs_old(it));
                 rotated.map(|live| live.committee()).collect()
             }
