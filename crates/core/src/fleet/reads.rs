@@ -52,6 +52,9 @@ pub(super) fn answer(
     let Some(committee) = request.committee() else {
         return Ok(Err(Refusal::invalid("the request names no committee").into()));
     };
+    if let Request::Founding { .. } = **request {
+        return founding(view, committee, heads[0].0);
+    }
     let Some(epoch) = view.epoch(&committee)? else {
         // Until its shard first serves, the fleet committee is in the charter only.
         let is_early = committee == Name::fleet();
@@ -80,6 +83,19 @@ pub(super) fn answer(
     let chain =
         Chain::page(first, limit, times, epoch.number(), link, |message| host.receipt(message));
     Ok(chain.map(|chain| Reply::Chain(Box::new(chain.with_births(&view.births())))))
+}
+
+/// The generation that a founding of `committee` must name.
+fn founding(view: &View, committee: Name, shard: ShardId) -> Result<Answer, Stop> {
+    let generation_id = match view.links(&committee, 1, 1)?.first() {
+        Some(genesis) => genesis.epoch().config().marks().next(),
+        // The shard has yet to serve for the first time.
+        None if view.generation_id().is_none() => {
+            return Ok(Err(Unknown::NoLeader { shard }.into()));
+        }
+        None => view.generation_id(),
+    };
+    Ok(Ok(Reply::Founding { generation_id }))
 }
 
 /// What it cost to make, in members read.
