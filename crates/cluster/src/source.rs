@@ -7,14 +7,14 @@ use anyhow::{Result, bail, ensure};
 use quorate_api::{NETWORK_HEADER, NODE_HEADER};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_node::backup::{Asked, Listing, Wanted};
+use quorate_node::backup::{Asked, Listing, StoreKind, Wanted};
 use quorate_protocol::{NodeId, ShardId, fleet::Node, reply::Progress};
 use quorate_server::AccessList;
 use reqwest::StatusCode;
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader, Read};
 use std::time::{Duration, Instant};
 
@@ -52,8 +52,22 @@ impl Source {
     }
 
     /// The bytes of the files that are not held follow one another, in the listing's order.
-    pub fn fetch(&self, node: &Node, wanted: &Wanted) -> Result<(Listing, impl Read + use<>)> {
-        let body = accepted(self.ask(node, &Asked::Files(wanted.clone()))?)?;
+    pub fn fetch(
+        &self,
+        node: &Node,
+        store: StoreKind,
+        held: &BTreeSet<Hash>,
+    ) -> Result<(Listing, impl Read + use<>)> {
+        let (mut left, mut ticket) = (held.iter().copied(), None);
+        let body = loop {
+            let held = left.by_ref().take(Wanted::MOST_HELD).collect();
+            let more = left.len() > 0;
+            let reply = self.ask(node, &Asked::Files(Wanted { store, held, ticket, more }))?;
+            if !more {
+                break accepted(reply)?;
+            }
+            ticket = Some(json(reply)?);
+        };
         let (mut body, mut line) = (BufReader::new(body), String::new());
         body.read_line(&mut line)?;
         let listing: Listing = serde_json::from_str(&line)?;

@@ -1,6 +1,10 @@
 //! The node's end of a backup: one store's files as of one moment, but for those that the caller has.
 //!
 //! The reply is a [`Listing`] on one line of JSON, and then the bytes of each such file, in its order.
+//!
+//! The caller may have more files than one request can name, so it names them in pages. The first page
+//! pins the files and begins a *session*, and the reply to every page but the last is the session's
+//! ticket. The node only ticks off its own listing, so no number of pages makes it hold more than that.
 
 use crate::backend::Node;
 use crate::input::Input;
@@ -10,9 +14,10 @@ use quorate_protocol::{NodeId, ShardId};
 use quorate_server::Pieces;
 use quorate_store::{BulkReader, FileSet};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, path::Path};
 use tokio::runtime::Handle;
@@ -25,6 +30,15 @@ const PIECES_AHEAD: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Each backup holds a thread, and files that the store has let go.
 static TURNS: Semaphore = Semaphore::const_new(3);
+/// How long a session waits for its next page.
+const PAGE_PATIENCE: Duration = Duration::from_secs(30);
+/// A blank goes out after each so many files are listed, since the caller gives up on a silent node.
+const FILES_PER_BLANK: usize = 4096;
+/// The sessions that wait for a page, by their tickets.
+static SESSIONS: Mutex<BTreeMap<u64, std::sync::mpsc::Sender<Page>>> = Mutex::new(BTreeMap::new());
+
+/// A request, and where its reply goes.
+type Page = (Wanted, mpsc::Sender<io::Result<bytes::Bytes>>);
 
 /// The body of a request.
 #[derive(Debug, Serialize, Deserialize)]
@@ -55,6 +69,9 @@ pub enum Asked {
 struct Fields {
     store: Option<StoreKind>,
     held: Option<BTreeSet<Hash>>,
+    ticket: Option<u64>,
+    #[serde(default)]
+    more: bool,
     damaged: Option<String>,
     provers: Option<bool>,
     done: Option<bool>,
@@ -64,11 +81,13 @@ impl TryFrom<Fields> for Asked {
     type Error = &'static str;
 
     fn try_from(
-        Fields { store, held, damaged, provers, done }: Fields,
+        Fields { store, held, ticket, more, damaged, provers, done }: Fields,
     ) -> Result<Self, Self::Error> {
         const PATH_BYTES: usize = 4096;
         match (store, held, damaged, provers, done) {
-            (Some(store), Some(held), None, None, None) => Ok(Self::Files(Wanted { store, held })),
+            (Some(store), Some(held), None, None, None) => {
+                Ok(Self::Files(Wanted { store, held, ticket, more }))
+            }
             (None, None, Some(damaged), None, None) if damaged.len() <= PATH_BYTES => {
                 Ok(Self::Inspection { damaged })
             }
@@ -87,6 +106,17 @@ pub struct Wanted {
     pub store: StoreKind,
     /// The stamps of files that need not be sent.
     pub held: BTreeSet<Hash>,
+    /// The reply to the page before, if this is not the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ticket: Option<u64>,
+    /// Whether another page of stamps follows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub more: bool,
+}
+
+impl Wanted {
+    /// The stamps in one page. They take half of what a request's body may have.
+    pub const MOST_HELD: usize = 1 << 15;
 }
 
 /// A node's two stores.
@@ -145,60 +175,85 @@ pub(crate) fn start(node: &Node, provers: &[PublicKey], request: &[u8]) -> io::R
             return Ok(pieces);
         }
     };
+    let (out, pieces) = mpsc::channel(PIECES_AHEAD);
+    if let Some(ticket) = wanted.ticket {
+        let taken = sessions().remove(&ticket).and_then(|it| it.send((wanted, out)).ok());
+        return taken.map(|()| pieces).ok_or_else(|| io::Error::other("that session has ended"));
+    }
     let turn = TURNS.try_acquire().map_err(|_| io::Error::other("other backups are running"))?;
-    let ((to_pin, pinned), (out, pieces)) = (oneshot::channel(), mpsc::channel(PIECES_AHEAD));
+    let (to_pin, pinned) = oneshot::channel();
     input_queue.push(Input::Pin(to_pin));
     tokio::task::spawn_blocking(move || {
         let pinned = pinned.blocking_recv().map_err(|_| io::Error::other("the node is stopping"));
-        let put = |piece: Vec<u8>| {
-            let sent = Handle::current().block_on(out.send_timeout(Ok(piece.into()), PATIENCE));
-            sent.map_err(|why| io::Error::new(ErrorKind::BrokenPipe, why.to_string()))
-        };
-        if let Err(error) = pinned.and_then(|pinned| send(id, &root, pinned, &wanted, put)) {
+        let mut page = (wanted, out);
+        if let Err(error) = pinned.and_then(|pinned| send(id, &root, pinned, &mut page)) {
             tracing::warn!(%error, "a backup broke off");
             // A reply that just ends is too short for its listing, which tells the receiver as much.
-            _ = out.try_send(Err(error));
+            _ = page.1.try_send(Err(error));
         }
         drop(turn);
     });
     Ok(pieces)
 }
 
-fn send(
-    node: NodeId,
-    root: &Path,
-    pinned: PinnedFiles,
-    wanted: &Wanted,
-    put: impl Fn(Vec<u8>) -> io::Result<()>,
-) -> io::Result<()> {
+fn sessions() -> MutexGuard<'static, BTreeMap<u64, std::sync::mpsc::Sender<Page>>> {
+    SESSIONS.lock().expect("no holder panics")
+}
+
+fn put((_, out): &Page, piece: impl Into<bytes::Bytes>) -> io::Result<()> {
+    let sent = Handle::current().block_on(out.send_timeout(Ok(piece.into()), PATIENCE));
+    sent.map_err(|why| io::Error::new(ErrorKind::BrokenPipe, why.to_string()))
+}
+
+/// Answers `page` with a ticket, and replaces it by the request that brings that ticket back.
+fn turn_page(page: &mut Page) -> io::Result<()> {
+    let (ticket, (to_session, next)) = (rand::random(), std::sync::mpsc::channel());
+    sessions().insert(ticket, to_session);
+    let turned = put(page, ticket.to_string()).and_then(|()| {
+        // The reply ends when its sender is dropped.
+        page.1 = mpsc::channel(1).0;
+        next.recv_timeout(PAGE_PATIENCE).map_err(|_| io::Error::other("no next page came"))
+    });
+    sessions().remove(&ticket);
+    turned.map(|next| *page = next)
+}
+
+fn send(node: NodeId, root: &Path, pinned: PinnedFiles, page: &mut Page) -> io::Result<()> {
     let PinnedFiles { log, witness, cuts, lost_entries } = pinned;
-    let (set, unwanted) = match wanted.store {
+    let (set, unwanted) = match page.0.store {
         StoreKind::Log => (log, witness),
         StoreKind::Witness => (witness, log),
     };
     drop(unwanted);
     let void = || io::Error::other("the disk needs the room that this backup's files take");
     let let_go = |file: &Listed| set.let_go(&file.path).then_some(()).ok_or_else(void);
-    let listing = Listing { node, cuts, files: list(node, root, &set)?, lost_entries };
-    let is_held = |file: &&Listed| wanted.held.contains(&file.stamp);
-    listing.files.iter().filter(is_held).try_for_each(let_go)?;
-    put((serde_json::to_string(&listing)? + "\n").into())?;
-    for listed in listing.files.iter().filter(|it| !is_held(it)) {
+    let listing = Listing { node, cuts, files: list(node, root, &set, page)?, lost_entries };
+    let mut lacking = BTreeMap::from_iter(listing.files.iter().map(|file| (file.stamp, file)));
+    loop {
+        page.0.held.iter().filter_map(|stamp| lacking.remove(stamp)).try_for_each(let_go)?;
+        if !page.0.more {
+            break;
+        }
+        turn_page(page)?;
+    }
+    let line = serde_json::to_string(&listing)? + "\n";
+    line.as_bytes().chunks(PIECE_BYTES as usize).try_for_each(|it| put(page, it.to_vec()))?;
+    for listed in listing.files.iter().filter(|it| lacking.contains_key(&it.stamp)) {
         let opened = BulkReader::open(&root.join(&listed.path));
         let mut file = let_go(listed).and(opened)?;
         for offset in (0..listed.size).step_by(PIECE_BYTES as usize) {
             let mut piece = vec![0; PIECE_BYTES.min(listed.size - offset) as usize];
             file.read_exact_at(offset, &mut piece)?;
-            put(piece)?;
+            put(page, piece)?;
         }
     }
     Ok(())
 }
 
-fn list(node: NodeId, root: &Path, files: &FileSet) -> io::Result<Vec<Listed>> {
+fn list(node: NodeId, root: &Path, files: &FileSet, page: &Page) -> io::Result<Vec<Listed>> {
     let tail = files.tail.iter().map(|(path, size)| (path, Some(*size)));
     let mut listed = Vec::new();
-    for (path, size) in files.others.iter().map(|path| (path, None)).chain(tail) {
+    for (path, size) in files.others().iter().map(|path| (path, None)).chain(tail) {
         let file = match fs::metadata(root.join(path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             file => file?,
@@ -207,6 +262,9 @@ fn list(node: NodeId, root: &Path, files: &FileSet) -> io::Result<Vec<Listed>> {
         let identity = (node, path, size, file.ino(), file.mtime(), file.mtime_nsec());
         let stamp = Hash::of(&serde_json::to_vec(&identity)?);
         listed.push(Listed { path: path.clone(), size, stamp });
+        if listed.len().is_multiple_of(FILES_PER_BLANK) {
+            put(page, " ")?;
+        }
     }
     Ok(listed)
 }
@@ -220,7 +278,8 @@ mod tests {
         let nested = format!(r#"{{"store":[{}0]}}"#, "[[0]],".repeat(100_000));
         let refusal = serde_json::from_str::<Asked>(&nested).unwrap_err();
         assert!(refusal.line() == 1 && refusal.column() <= 10, "{refusal}");
-        for sound in [r#"{"store":"log","held":[]}"#, r#"{"damaged":"log/1.segment"}"#] {
+        let page = r#"{"store":"log","held":[],"ticket":7,"more":true}"#;
+        for sound in [page, r#"{"store":"log","held":[]}"#, r#"{"damaged":"log/1.segment"}"#] {
             let asked: Asked = serde_json::from_str(sound).unwrap();
             assert_eq!(serde_json::to_string(&asked).unwrap(), sound);
         }

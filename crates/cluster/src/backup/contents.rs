@@ -3,7 +3,7 @@
 use super::folder::Folder;
 use super::manifest::{MANIFEST, Manifest};
 use super::side_by_side;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorate_core::{BackedUp, Cut, LOG_DIR};
 use quorate_node::backup::{Listed, Listing};
 use quorate_protocol::fleet::Charter;
@@ -30,7 +30,7 @@ impl<'a> StoreCopy<'a> {
     pub fn open(folder: &Folder, listing: &'a Listing, dir: &str) -> Result<Self> {
         let places =
             listing.files.iter().map(|file| (file.path.clone(), folder.place(&file.stamp)));
-        let disk = Arc::new(ReadOnlyDisk::new(places.collect()));
+        let disk = Arc::new(ReadOnlyDisk::new(places.collect(), folder.opened.clone()));
         for (file, path) in listing.files.iter().map(|file| (file, &disk.places[&file.path])) {
             let size = path.metadata().with_context(|| path.display().to_string())?.len();
             ensure!(size == file.size, "{} has {size} of its {} bytes", path.display(), file.size);
@@ -92,8 +92,10 @@ impl Contents {
             let read = Self::read_stores(folder, manifest);
             return read.with_context(|| format!("{MANIFEST} or a file that it names is damaged"));
         }
-        match folder.damaged(manifest).pop_first() {
-            Some((_, why)) => Err(why),
+        match folder.damaged(manifest, manifest.files().map(|it| it.stamp).collect()).pop_first() {
+            Some((_, why)) => bail!(
+                "{why:#}. Delete that file, and the next backup to this directory replaces it"
+            ),
             None => Self::read_stores(folder, manifest),
         }
     }

@@ -11,6 +11,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use xxhash_rust::xxh3::Xxh3Default;
 
 pub const FILES: &str = "files";
@@ -23,11 +24,13 @@ pub type Checksum = String;
 pub struct Folder {
     dir: PathBuf,
     drafts: BTreeMap<Hash, Checksum>,
+    /// The files that the stores in it have opened.
+    pub opened: Arc<Mutex<BTreeSet<PathBuf>>>,
 }
 
 impl Folder {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.into(), drafts: BTreeMap::new() }
+        Self { dir: dir.into(), drafts: BTreeMap::new(), opened: Arc::default() }
     }
 
     /// The draft, if there is one.
@@ -45,6 +48,12 @@ impl Folder {
 
     pub fn drafts(&self) -> &BTreeMap<Hash, Checksum> {
         &self.drafts
+    }
+
+    /// The stamps of the files, other than drafts, that a store has opened since the last call.
+    pub fn take_opened(&self) -> Vec<Hash> {
+        let opened = std::mem::take(&mut *self.opened.lock().expect("no holder panics"));
+        opened.iter().filter_map(|path| path.file_name()?.to_str()?.parse().ok()).collect()
     }
 
     /// Makes the next bytes of `from` a durable draft.
@@ -85,14 +94,13 @@ impl Folder {
         read().with_context(|| path.display().to_string())
     }
 
-    /// Reads each of the manifest's files, and says what is wrong with those that have changed.
-    pub fn damaged(&self, manifest: &Manifest) -> BTreeMap<Hash, anyhow::Error> {
+    /// Reads these of the manifest's files, and says what is wrong with those that have changed.
+    pub fn damaged(&self, manifest: &Manifest, stamps: Vec<Hash>) -> BTreeMap<Hash, anyhow::Error> {
         let check = |stamp: &Hash| {
             let is_intact = Some(&self.checksum(stamp)?) == manifest.checksums.get(stamp);
             ensure!(is_intact, "{} is damaged: its checksum differs", self.place(stamp).display());
             Ok(())
         };
-        let stamps = Vec::from_iter(manifest.files().map(|file| file.stamp));
         let found = side_by_side(stamps, |stamp| Some((stamp, check(&stamp).err()?)));
         found.into_iter().flatten().collect()
     }

@@ -4,11 +4,11 @@ use super::folder::Checksum;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_core::Extent;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_node::backup::{Listed, Listing};
+use quorate_node::backup::{Listed, Listing, StoreKind};
 use quorate_protocol::fleet::{LEVEL, Level, RosterHistory};
 use quorate_protocol::proof::Trust;
 use quorate_protocol::reply::NetworkView;
-use quorate_protocol::{Millis, checked};
+use quorate_protocol::{Millis, NodeId, checked};
 use quorate_server::AccessList;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,15 +63,17 @@ impl Manifest {
         struct Versioned {
             version: u32,
         }
-        let opened = checked::open::<Versioned>(text)?;
-        match (opened.value.version, opened.was_checked) {
+        let opened = checked::open::<serde_json::Value>(text)?;
+        let version =
+            Versioned::deserialize(&opened.value).map_err(checked::Damaged::from)?.version;
+        match (version, opened.was_checked) {
             (1, false) | (2..=VERSION, true) => {}
             (2..=VERSION, false) => bail!("it is damaged: it has no checksum"),
             (other, _) => {
                 bail!("the backup has version {other}, and this reads 1 to {VERSION}")
             }
         }
-        let manifest: Self = checked::open(text)?.value;
+        let manifest = Self::deserialize(opened.value).map_err(checked::Damaged::from)?;
         manifest.check_consistency().map(|()| manifest)
     }
 
@@ -115,6 +117,14 @@ impl Manifest {
 
     pub fn listings(&self) -> impl Iterator<Item = &Listing> {
         self.logs.iter().chain([&self.witness])
+    }
+
+    pub fn listing_of(&self, node: NodeId, store: StoreKind) -> Option<&Listing> {
+        let listings = match store {
+            StoreKind::Log => &self.logs,
+            StoreKind::Witness => std::slice::from_ref(&self.witness),
+        };
+        listings.iter().find(|listing| listing.node == node)
     }
 
     pub fn files(&self) -> impl Iterator<Item = &Listed> {

@@ -3,6 +3,7 @@
 //! ```text
 //! backup.json    the manifest. It is replaced last, so a backup that breaks off leaves the one before
 //! files/STAMP    the files that it names
+//! reread         where the next backup goes on reading those back, if they are too many to read at once
 //! ```
 
 mod chains;
@@ -10,6 +11,7 @@ mod contents;
 mod earlier;
 mod folder;
 mod manifest;
+mod rereading;
 mod restore;
 mod take;
 

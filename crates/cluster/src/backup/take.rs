@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quorate_client::{ChainError, Client, ClusterFile};
 use quorate_core::{BackedUp, Cut, LOG_DIR};
 use quorate_crypto::Hash;
-use quorate_node::backup::{Listing, StoreKind, Wanted};
+use quorate_node::backup::{Listing, StoreKind};
 use quorate_protocol::fleet::{Charter, LEVEL, Node, OLDEST_LEVEL};
 use quorate_protocol::reply::{FleetView, NodeReport, Progress};
 use quorate_protocol::{Failure, NodeId, Refusal, ShardId};
@@ -46,6 +46,8 @@ struct Taker<'a> {
     flawed: BTreeSet<Hash>,
     /// Each file of a node gets one more chance after a repair, which costs no attempt.
     repaired: BTreeSet<(NodeId, String)>,
+    /// The attempts that failed for damage in the earlier backup. They do not count either.
+    rereads: usize,
     failed: BTreeSet<NodeId>,
     asked_last: Option<NodeId>,
     /// The nodes that the last attempt chose.
@@ -82,6 +84,7 @@ pub fn take_backup(
         fetched: BTreeMap::new(),
         flawed: BTreeSet::new(),
         repaired: BTreeSet::new(),
+        rereads: 0,
         failed: BTreeSet::new(),
         asked_last: None,
         sources: Vec::new(),
@@ -90,7 +93,7 @@ pub fn take_backup(
     while let Err(why) = &outcome
         && !why.is::<Irreplaceable>()
         && !why.is::<WayBack>()
-        && attempts < ATTEMPTS + taker.repaired.len()
+        && attempts < ATTEMPTS + taker.repaired.len() + taker.rereads
     {
         taker.prepare_to_retry(why);
         (outcome, attempts) = (taker.attempt(), attempts + 1);
@@ -98,6 +101,7 @@ pub fn take_backup(
     let manifest = outcome.with_context(|| format!("cannot back up to {}", dir.display()))?;
     let summary = BackupSummary::of(&manifest, |stamp| taker.folder.drafts().contains_key(stamp));
     taker.folder.commit(manifest, taker.earlier.as_ref().map(|it| &it.manifest))?;
+    taker.earlier.iter().for_each(|it| it.rereading.save(dir));
     // This is only for the metrics, so the backup stands if no node hears of it.
     _ = taker.sources.iter().any(|node| taker.source.report_backup(node).is_ok());
     Ok(summary)
@@ -166,7 +170,10 @@ impl Taker<'_> {
             logs,
             witness,
             extents: contents.shards.iter().map(BackedUp::extent).collect(),
-            checksums: self.held().into_iter().filter(|(it, _)| stamps.contains(it)).collect(),
+            checksums: stamps
+                .iter()
+                .filter_map(|it| Some((*it, self.checksum(it)?.clone())))
+                .collect(),
             flawed: &self.flawed & &stamps,
             access,
             provers,
@@ -183,9 +190,9 @@ impl Taker<'_> {
         Ok(version)
     }
 
-    fn held(&self) -> BTreeMap<Hash, Checksum> {
-        let earlier = self.earlier.iter().flat_map(|it| &it.sound);
-        earlier.chain(self.folder.drafts()).map(|(stamp, sum)| (*stamp, sum.clone())).collect()
+    /// The checksum of a file that need not be copied again.
+    fn checksum(&self, stamp: &Hash) -> Option<&Checksum> {
+        self.folder.drafts().get(stamp).or_else(|| self.earlier.as_ref()?.sound.get(stamp))
     }
 
     /// Reads back the new files. Returns the shards' entries that are damaged everywhere.
@@ -255,7 +262,13 @@ impl Taker<'_> {
 
     /// A node may not know of its damage until its scrubber comes by, so it is told, and asked again.
     fn prepare_to_retry(&mut self, why: &anyhow::Error) {
-        let Some(node) = self.asked_last.take() else { return };
+        let (asked_last, opened) = (self.asked_last.take(), self.folder.take_opened());
+        // The node is not to blame if the attempt has read a file that rotted in the backup.
+        if self.earlier.as_mut().is_some_and(|it| it.reread(opened)) {
+            self.rereads += 1;
+            return;
+        }
+        let Some(node) = asked_last else { return };
         if let Some(Error::Damaged { path, .. }) = why.downcast_ref() {
             let own = self.fetched.values_mut().filter(|listing| listing.node == node);
             own.for_each(|listing| listing.files.retain(|file| file.path != *path));
@@ -325,12 +338,14 @@ impl Taker<'_> {
 
     fn fetch(&mut self, fleet: &FleetView, node: NodeId, store: StoreKind) -> Result<Listing> {
         self.asked_last = Some(node);
-        let wanted = Wanted { store, held: self.held().into_keys().collect() };
+        let earlier = self.earlier.iter().filter_map(|it| it.manifest.listing_of(node, store));
+        let listed = earlier.chain(self.fetched.get(&(node, store))).flat_map(|it| &it.files);
+        let held = listed.map(|it| it.stamp).filter(|it| self.checksum(it).is_some()).collect();
         let mut copy = || {
-            let (listing, mut bytes) = self.source.fetch(entry(fleet, node)?, &wanted)?;
+            let (listing, mut bytes) = self.source.fetch(entry(fleet, node)?, store, &held)?;
             self.fetched.insert((node, store), listing.clone());
             self.discard_unlisted();
-            for file in listing.files.iter().filter(|it| !wanted.held.contains(&it.stamp)) {
+            for file in listing.files.iter().filter(|it| !held.contains(&it.stamp)) {
                 self.folder.receive(file, &mut bytes)?;
             }
             anyhow::Ok(listing)

@@ -21,7 +21,7 @@ const V1_BACKUP: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v2-backup/files.tar.xz");
 
 /// Approves `count` decisions of `bytes` each, one after another.
-fn approve_many(desk: &Desk, count: usize, bytes: usize) {
+pub fn approve_many(desk: &Desk, count: usize, bytes: usize) {
     let key = |file| quorate_keys::read_secret_key(desk.path(file), quorate_keys::no_passphrase);
     let keys = ["alice.key", "bob.key"].map(|file| key(file).unwrap());
     Runtime::new().unwrap().block_on(async {

@@ -2,15 +2,16 @@
 
 use super::{Options, Store};
 use crate::backfill::FIRST_COPIED_SEGMENT;
+use crate::catalog::Catalog;
 use crate::files::{Dir, FileName};
-use crate::garbage::{Hold, locked};
+use crate::garbage::{Hold, Pin, locked};
 use crate::log::Spoilt;
 use crate::repair::{Finding, Inspection};
 use crate::{BulkReader, Disk, Error, File, GroupId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::{fs, path::PathBuf};
 
 const DAMAGE: &str = "it is missing, cut short or altered";
@@ -23,12 +24,39 @@ const DAMAGE: &str = "it is missing, cut short or altered";
 pub struct FileSet {
     /// The path of the open segment, and how many of its bytes to copy. It must not be hard-linked.
     pub tail: Option<(String, u64)>,
-    /// The paths of the rest. One that is missing is not needed yet, or awaits repair.
-    pub others: Vec<String>,
+    others: OnceLock<Vec<String>>,
+    /// Until the others are listed, a pin stands in for the hold.
+    unlisted: Mutex<Option<Unlisted>>,
     hold: Hold,
 }
 
+struct Unlisted {
+    dir: Dir,
+    catalog: Catalog,
+    tail: Option<FileName>,
+    /// The files that the catalog has let go, and the durable log has not.
+    still_named: Vec<FileName>,
+    _pin: Pin,
+}
+
 impl FileSet {
+    /// The paths of the rest. One that is missing is not needed yet, or awaits repair.
+    ///
+    /// The first call takes time for each file, and the store deletes none at all until then. So make it
+    /// soon, and on another thread than the store's.
+    pub fn others(&self) -> &[String] {
+        self.others.get_or_init(|| {
+            let it = locked(&self.unlisted).take().expect("it is listed once");
+            let mut names = BTreeSet::from_iter(it.catalog.files().chain(it.still_named));
+            // A rollover that is being written has already counted the tail as sealed.
+            names.retain(|name| it.tail.is_some_and(|tail| tail != *name));
+            let paths = names.iter().map(|name| it.dir.path_of(*name)).collect();
+            names.extend(it.tail);
+            *locked(&self.hold) = names;
+            paths
+        })
+    }
+
     /// Call this once the file is open, or is not wanted. False means that the store has not kept the
     /// set, and the copy is void.
     #[must_use]
@@ -42,6 +70,8 @@ impl FileSet {
 pub struct ReadOnlyDisk {
     /// Where each file really is.
     pub places: Arc<BTreeMap<String, PathBuf>>,
+    /// Gains the place of each file that is opened.
+    opened: Arc<Mutex<BTreeSet<PathBuf>>>,
     /// A file that is being read from end to end, with its path.
     in_bulk: Option<(String, Arc<dyn File>)>,
 }
@@ -52,9 +82,9 @@ enum ReadOnlyFile {
 }
 
 impl ReadOnlyDisk {
-    /// Opens nothing yet.
-    pub fn new(places: BTreeMap<String, PathBuf>) -> Self {
-        Self { places: places.into(), in_bulk: None }
+    /// Opens nothing yet. It will note in `opened` the places of the files that it does.
+    pub fn new(places: BTreeMap<String, PathBuf>, opened: Arc<Mutex<BTreeSet<PathBuf>>>) -> Self {
+        Self { places: places.into(), opened, in_bulk: None }
     }
 }
 
@@ -79,15 +109,21 @@ impl Store {
     /// The files to copy for a backup.
     pub fn file_set(&self) -> FileSet {
         let tail = self.log.tail().map(|(name, _, size)| (name, size));
-        let named = self.log.catalog.files();
-        let mut others: BTreeSet<_> =
-            named.chain(self.garbage.still_named(self.durable())).collect();
-        // A rollover that is being written has already counted the tail as sealed.
-        others.retain(|name| tail.is_some_and(|(tail, _)| tail != *name));
+        // The pin does not cover these, since they were let go before it was taken.
+        let still_named = Vec::from_iter(self.garbage.still_named(self.durable()));
+        let hold = self.garbage.hold(still_named.iter().copied().collect());
+        let unlisted = Unlisted {
+            dir: self.dir.clone(),
+            catalog: self.log.catalog.clone(),
+            tail: tail.map(|(name, _)| name),
+            still_named,
+            _pin: self.garbage.pin(),
+        };
         FileSet {
             tail: tail.map(|(name, size)| (self.dir.path_of(name), size)),
-            others: others.iter().map(|name| self.dir.path_of(*name)).collect(),
-            hold: self.garbage.hold(others.into_iter().chain(tail.map(|it| it.0)).collect()),
+            others: OnceLock::new(),
+            unlisted: Some(unlisted).into(),
+            hold,
         }
     }
 
@@ -147,7 +183,8 @@ impl CopyCheck {
         dir.open_unchecked(name)?;
         let (path, segment) = (dir.path_of(name), name.number());
         let file = ReadOnlyFile::InBulk(BulkReader::open(&places[&path])?.into());
-        let disk = ReadOnlyDisk { places, in_bulk: Some((path.clone(), Arc::new(file))) };
+        let in_bulk = Some((path.clone(), Arc::new(file) as Arc<dyn File>));
+        let disk = ReadOnlyDisk { places, opened: Arc::default(), in_bulk };
         let dir = Dir::new(Arc::new(disk), dir.path);
         let spoilt = match inspection.finish(&dir) {
             Ok(Finding::Nothing) => Vec::new(),
@@ -208,6 +245,7 @@ impl Disk for ReadOnlyDisk {
             return Ok(file.clone());
         }
         let place = self.places.get(path).ok_or(ErrorKind::NotFound)?;
+        locked(&self.opened).insert(place.clone());
         Ok(Arc::new(ReadOnlyFile::Cached(fs::File::open(place)?)))
     }
 

@@ -177,7 +177,7 @@ impl Fleet {
         let (disk, store) = &self.nodes[(node + 1) % 3];
         let (set, copy) = (store.file_set(), SimDisk::new(0));
         for (path, limit) in
-            set.others.iter().map(|it| (it.clone(), u64::MAX)).chain(set.tail.clone())
+            set.others().iter().map(|it| (it.clone(), u64::MAX)).chain(set.tail.clone())
         {
             let file = disk.open(&path).unwrap();
             let mut bytes = vec![0; file.size().unwrap().min(limit) as usize];

@@ -74,11 +74,12 @@ fn a_file_set_keeps_only_the_files_that_are_still_to_be_copied() {
     let usual = (0..5).map(|_| checkpoint(&mut store)).last().unwrap();
     for is_disk_full in [false, true] {
         let set = store.file_set();
+        let others = set.others();
         assert_eq!((0..5).map(|_| checkpoint(&mut store)).last(), Some(usual + 1));
         if is_disk_full {
             store.void_file_sets();
         }
-        assert!(set.others.iter().all(|path| set.let_go(path) != is_disk_full));
+        assert!(others.iter().all(|path| set.let_go(path) != is_disk_full));
         assert_eq!(checkpoint(&mut store), usual);
     }
 }
@@ -92,7 +93,7 @@ fn a_file_set_copied_later_opens_as_a_crash_would_have_left_the_store() {
         crashed.restore(&player.disk.snapshot());
         player.play(200).unwrap();
         player.flush().unwrap();
-        let others = set.others.iter().map(|path| (path.clone(), u64::MAX));
+        let others = set.others().iter().map(|path| (path.clone(), u64::MAX));
         for (path, limit) in others.chain(set.tail.clone()) {
             let Ok(file) = player.disk.open(&path) else { continue };
             let mut bytes = vec![0; file.size().unwrap().min(limit) as usize];
