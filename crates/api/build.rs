@@ -21,6 +21,8 @@ const BOXED: &[&str] = &[
     "Request.kind.report",
     "Request.kind.enact",
     "Reply.kind.reports",
+    "Reply.kind.attestation",
+    "Reply.kind.listing",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -135,6 +135,8 @@ pub enum ReplyBody {
     Located(Box<stream::Located>),
     Reports(Box<Reports>),
     Founding(Founding),
+    Attestation(Box<attestation::Attestation>),
+    Listing(Box<listing::ListedPage>),
 }
 
 impl From<Reply> for ReplyBody {
@@ -160,6 +162,8 @@ impl From<Reply> for ReplyBody {
             Reply::Notices(_) | Reply::Progress(_) => unreachable!("no route of the API asks"),
             Reply::Reports(reports) => Self::Reports(reports),
             Reply::Founding { generation_id } => Self::Founding(Founding { generation_id }),
+            Reply::Attestation(attestation) => Self::Attestation(attestation),
+            Reply::Listing(page) => Self::Listing(page),
             Reply::Roster(history) => Self::Roster(history),
             Reply::Ordered { roster_version } => Self::Ordered(Ordered { roster_version }),
         }

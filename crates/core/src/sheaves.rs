@@ -25,7 +25,7 @@ impl Host {
                 return self.call(node, id, Call::Verdicts(verdicts));
             }
             Origin::Sheaf(place) => self.sheaves.remove(place),
-            Origin::Client(_) => unreachable!("only a sheaf gets verdicts"),
+            Origin::Client(_) | Origin::Part { .. } => unreachable!("only a sheaf gets verdicts"),
         };
         for (nth, verdict) in verdicts.iter().enumerate() {
             if let Verdict::Again { in_doubt } = *verdict {

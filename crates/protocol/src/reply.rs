@@ -68,6 +68,8 @@ pub enum Reply {
     Founding {
         generation_id: Option<crate::GenerationId>,
     },
+    Attestation(Box<crate::attestation::Attestation>),
+    Listing(Box<crate::listing::ListedPage>),
 }
 
 /// How far a shard's log has come. A copy that has come as far holds all that was acknowledged by then.

@@ -1,11 +1,12 @@
 //! Everything that a client can ask.
 
 use crate::fleet::SignedOrder;
+use crate::listing::ListingScope;
 use crate::proof::Chain;
 use crate::stream::{Bookmark, FeedQuery, Subscription, Tag};
 use crate::{
-    Approved, Endorsement, EpochNumber, Generation, GenerationId, Id, Link, Name, Open, Proposal,
-    Reference, Report, ShardId, Signed, Subject, Vote,
+    Approved, Endorsement, EpochNumber, Generation, GenerationId, Id, Link, Name, Nonce, Open,
+    Proposal, Reference, Report, ShardId, Signed, Subject, Vote,
 };
 use quorate_crypto::PublicKey;
 use schemars::JsonSchema;
@@ -88,6 +89,10 @@ pub enum Request {
     Enact(Box<Approved>),
     /// `Founding`: the generation that a founding of this name must [name](crate::Epoch::first_in).
     Founding { committee: Name },
+    /// `Attestation`: what `Committee` gives for each of these, signed together with `nonce`.
+    Attest { nonce: Nonce, committees: Vec<Name> },
+    /// `Listing`: a page of `History`, with a signed list of its decisions.
+    Listing { scope: Box<ListingScope>, limit: u32 },
 }
 
 /// What a list or a watch is about.
@@ -182,7 +187,9 @@ impl Request {
             | Self::Locate { topic, .. } => topic.committee(),
             Self::Outcomes(query) => query.selection.committee,
             Self::Proposals { committee, .. } => *committee,
+            Self::Listing { scope, .. } => Some(scope.committee),
             Self::Notices(_)
+            | Self::Attest { .. }
             | Self::Progress { .. }
             | Self::Committees { .. }
             | Self::Network
@@ -229,6 +236,10 @@ impl Request {
             Self::Notices(asked) => Route::Shard(asked.shard),
             // The witnesses answer it, since a leader of level 7 may not know the request.
             Self::Founding { .. } => Route::AnyNode,
+            // Any node can answer it, but this one saves a hop.
+            Self::Attest { committees, .. } if let Some(first) = committees.first() => {
+                Route::Shard(first.shard(shards))
+            }
             _ => self.committee().map_or(Route::AnyNode, |name| Route::Shard(name.shard(shards))),
         }
     }

@@ -178,6 +178,7 @@ fn serves_a_removal(request: &Request) -> bool {
         // A client learns the shard's time so, before it signs a proposal.
         Request::Outcomes(query) => query.from_now && query.after.is_none() && query.wait_ms == 0,
         Request::Committee { .. }
+        | Request::Attest { .. }
         | Request::Committees { .. }
         | Request::Chain { .. }
         | Request::Reports { .. }

@@ -3,8 +3,10 @@
 use super::{Malformed, Wire};
 use crate::pb;
 use quorate_crypto::Hash;
+use quorate_protocol::attestation::{Attestation, AttestedCommittee};
 use quorate_protocol::dating::{DateOffset, Dating};
 use quorate_protocol::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
+use quorate_protocol::listing::{ListedDecision, ListedPage, Listing, ListingScope};
 use quorate_protocol::proof::{Certificate, Chain, TimeReceipt};
 use quorate_protocol::reply::*;
 use quorate_protocol::stream::*;
@@ -166,6 +168,12 @@ structs! {
     JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing }
     Opened { epoch_hash, tally, id }
     CommitteeView { epoch, generation, generation_id, revocation }
+    Attestation { fleet, nonce, roster_version, committees, receipt }
+    AttestedCommittee { committee, genesis, epoch, hash, generation, generation_id, hold }
+    ListingScope { committee, from_ms, until_ms, after }
+    Listing { scope, next, now_ms, gaps, decisions, receipt }
+    ListedDecision { id, opened_ms, epoch, outcome }
+    ListedPage { items, listing }
     Cast { voter, key, choice }
     DecisionView {
         committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes, reference, rule
@@ -253,6 +261,8 @@ oneofs! {
         Events { topic, after, wait_ms }
         Locate { topic, bookmark }
         Committees { key, after, limit }
+        Attest { nonce, committees }
+        Listing { scope, limit }
         Network {}
         Fleet {}
         Roster { paged, links, orders },
@@ -283,7 +293,7 @@ oneofs! {
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,
-        Network, Fleet, Roster, Outcomes, Located, Reports;
+        Network, Fleet, Roster, Outcomes, Located, Reports, Attestation, Listing;
         Ordered { roster_version }
         Founding { generation_id }
         HeldCertificate { certificate, clearance },

@@ -5,7 +5,9 @@ use super::table::{Route, Table};
 use axum::routing::get;
 use quorate_api::json::{Founding, LiveEpoch, Ordered};
 use quorate_crypto::PublicKey;
+use quorate_protocol::attestation::Attestation;
 use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::listing::{ListedPage, ListingScope};
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::*;
 use quorate_protocol::stream::{Bookmark, FeedQuery, Located, Notice, Outcomes, Selection};
@@ -15,7 +17,7 @@ use serde::Deserialize;
 use std::num::NonZeroU64;
 
 pub(super) fn table() -> Table {
-    [committees, decisions, proposals, reports, lists, streams, places, fleet]
+    [committees, signed_reads, decisions, proposals, reports, lists, streams, places, fleet]
         .iter()
         .fold(Table::default(), |all, add| add(all))
 }
@@ -47,6 +49,28 @@ fn committees(table: Table) -> Table {
             limit: limit.0,
             times,
         })
+}
+
+fn signed_reads(table: Table) -> Table {
+    let attest =
+        Route("attest", "/v1/attestation", "Have a node sign how some committees stand now");
+    let listing = Route(
+        "getListing",
+        "/v1/committees/{committee}/listing",
+        "Read a page of the history, with a signed list of its decisions",
+    );
+    table
+        .get::<_, Attestation>(attest, |Attest { nonce, committees }| Request::Attest {
+            nonce,
+            committees: committees.0,
+        })
+        .get::<_, ListedPage>(
+            listing,
+            |ListingPage { committee, from_ms, until_ms, after, limit }| {
+                let scope = ListingScope { committee, from_ms, until_ms, after }.into();
+                Request::Listing { scope, limit: limit.0 }
+            },
+        )
 }
 
 fn decisions(table: Table) -> Table {
@@ -257,6 +281,18 @@ impl Default for Limit {
     }
 }
 
+/// Names of committees, with commas between them.
+#[derive(Deserialize, JsonSchema)]
+#[serde(try_from = "String")]
+struct Names(Vec<Name>);
+
+impl TryFrom<String> for Names {
+    type Error = NameError;
+    fn try_from(text: String) -> Result<Self, NameError> {
+        text.split(',').map(str::parse).collect::<Result<_, _>>().map(Self)
+    }
+}
+
 /// How long to wait for a change. The default is not to wait.
 #[derive(Default, Deserialize, JsonSchema)]
 struct WaitMs(#[schemars(range(max = MAX_WAIT_MS))] u32);
@@ -285,6 +321,21 @@ macro_rules! parameters {
 parameters! {
     Nothing {}
     Named { committee: Name }
+    Attest {
+        /// Draw it at random for each request.
+        nonce: Nonce,
+        /// From 1 to 200.
+        committees: Names,
+    }
+    ListingPage {
+        committee: Name,
+        /// The signed list has only the decisions whose opening is dated at this time or later.
+        #[serde(default)] from_ms: Millis,
+        /// It has only those whose opening is dated before this time.
+        until_ms: Option<Millis>,
+        after: Option<Id>,
+        #[serde(default)] limit: Limit,
+    }
     RosterPage {
         /// With this or `orders`, the reply is a page: what follows so many links of `fleet`.
         links: Option<u32>,

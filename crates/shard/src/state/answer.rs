@@ -152,6 +152,8 @@ impl ShardState {
             }
             Request::Committees { .. }
             | Request::Founding { .. }
+            | Request::Attest { .. }
+            | Request::Listing { .. }
             | Request::Network
             | Request::Fleet
             | Request::Roster { .. } => Err(Refusal::invalid("no shard answers this request")),

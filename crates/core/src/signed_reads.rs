@@ -1,0 +1,84 @@
+//! Reads whose answer this node signs: attestations of committees, and listings of a history.
+//!
+//! The node where such a request enters makes the ordinary reads that it stands for, and signs what they
+//! gave. So each obeys the same promises as an ordinary read, goes to the witnesses if its shard is down,
+//! and needs nothing new of the other nodes.
+
+use crate::fleet::readiness;
+use crate::host::{Host, Origin, Pending};
+use quorate_protocol::attestation::{Attestation, AttestedCommittee};
+use quorate_protocol::listing::ListedPage;
+use quorate_protocol::{Answer, NodeId, Reply, Request, Response, Unknown, Verified};
+use quorate_shard::Ticket;
+
+/// A client's request that waits for its reads.
+pub(crate) struct SignedRead {
+    ticket: Ticket,
+    request: Verified,
+    /// One place for each read.
+    responses: Vec<Option<Response>>,
+    unanswered: usize,
+}
+
+impl Host {
+    /// Returns the `reads` of a client's `request` as they are to be dispatched.
+    pub(crate) fn begin_signed_read(
+        &mut self,
+        ticket: Ticket,
+        request: Verified,
+        reads: Vec<Verified>,
+    ) -> Vec<Pending> {
+        // No client would accept this node's signature, so it had better try another node at once.
+        if !readiness::is_member(self) {
+            let reason = format!("node {} is not in the roster", self.id());
+            let answer = Err(Unknown::Disconnected { reason }.into());
+            self.outbox.output.responses.push((ticket, Response { answer, served_by: self.id() }));
+            return Vec::new();
+        }
+        let (responses, unanswered) = (vec![None; reads.len()], reads.len());
+        let place = self.signed_reads.insert(SignedRead { ticket, request, responses, unanswered });
+        let pending = |(nth, read)| Pending::new(self.clock(), Origin::Part { place, nth }, read);
+        (0..).zip(reads).map(pending).collect()
+    }
+
+    /// Takes the answer to one read, and answers the client once it has them all.
+    pub(crate) fn answer_part(&mut self, place: usize, nth: u32, response: Response) {
+        let waiting = &mut self.signed_reads[place];
+        waiting.responses[nth as usize] = Some(response);
+        waiting.unanswered -= 1;
+        if waiting.unanswered > 0 {
+            return;
+        }
+        let SignedRead { ticket, request, responses, .. } = self.signed_reads.remove(place);
+        let (answers, servers): (Vec<Answer>, Vec<NodeId>) =
+            responses.into_iter().flatten().map(|it| (it.answer, it.served_by)).unzip();
+        // The client learns from this who leads the shard of the first read, as from that read itself.
+        let response = Response { answer: self.sign(&request, answers), served_by: servers[0] };
+        self.outbox.output.responses.push((ticket, response));
+    }
+
+    /// If no read has succeeded, the first one's failure is the answer.
+    fn sign(&self, request: &Request, mut answers: Vec<Answer>) -> Answer {
+        let sign = |message: &[u8]| self.receipt(message);
+        let attested = Vec::from_iter(answers.iter().filter_map(|it| match it {
+            Ok(Reply::Committee(view)) => Some(AttestedCommittee::from(view)),
+            _ => None,
+        }));
+        match (request, answers.swap_remove(0)) {
+            (Request::Attest { nonce, .. }, _) if !attested.is_empty() => {
+                let fleet = self.settings.stand_ins.restore.unwrap_or(self.network);
+                let version = self.witness.roster().version();
+                let attestation = Attestation::new(fleet, *nonce, version, attested, sign);
+                Ok(Reply::Attestation(attestation.into()))
+            }
+            (Request::Listing { scope, .. }, Ok(Reply::Items(items))) => {
+                Ok(Reply::Listing(ListedPage::new(&self.network, **scope, *items, sign).into()))
+            }
+            (_, Err(why)) => Err(why),
+            (_, Ok(_)) => {
+                Err(Unknown::Disconnected { reason: "the reply is of the wrong kind".into() }
+                    .into())
+            }
+        }
+    }
+}
