@@ -25,17 +25,6 @@ pub fn nonce() -> Nonce {
     Nonce(rand::random())
 }
 
-/// Reads the answer to a [`Request::Founding`].
-///
-/// A node of 0.9.0 does not know that request. Its fleet is at level 7, and so takes a founding that names
-/// no generation.
-pub fn generation_to_found_in(answer: Answer) -> Result<Option<GenerationId>, Failure> {
-    match answer {
-        Err(Failure::Refused(Refusal::Invalid { .. })) => Ok(None),
-        answer => of_kind!(answer?, Reply::Founding { generation_id } => generation_id),
-    }
-}
-
 /// Fresh terms for an open or proposal that is sent at once, and expires after `life_ms`.
 ///
 /// Read `committee` just before: its generation changes whenever most of its shard restarts.
@@ -253,9 +242,20 @@ impl Client {
     /// as `interrupted`, so ask again. If the name is taken by the same `config`, it is that genesis.
     pub async fn first_epoch(&self, committee: Name, config: Config) -> Result<Epoch, Error> {
         let generation_id =
-            generation_to_found_in(self.call(Request::Founding { committee }).await.answer)?;
+            Self::generation_to_found_in(self.call(Request::Founding { committee }).await.answer)?;
         Epoch::first_in(generation_id, self.trust().network, committee, config)
             .map_err(|why| Error::Invalid(why.to_string()))
+    }
+
+    /// Reads the answer to a [`Request::Founding`].
+    ///
+    /// A node of 0.9.0 does not know that request. Its fleet is at level 7, and so takes a founding that names
+    /// no generation.
+    pub fn generation_to_found_in(answer: Answer) -> Result<Option<GenerationId>, Failure> {
+        match answer {
+            Err(Failure::Refused(Refusal::Invalid { .. })) => Ok(None),
+            answer => of_kind!(answer?, Reply::Founding { generation_id } => generation_id),
+        }
     }
 
     /// Founds a committee, from a [first epoch](Self::first_epoch) that every founder has signed.
