@@ -93,7 +93,13 @@ pub struct Settlement<'a> {
     fingerprints: OnceCell<[BTreeSet<Fingerprint>; 2]>,
 }
 
-impl Settlement<'_> {
+impl<'a> Settlement<'a> {
+    /// What `epoch` revokes, together with its committee's last pardon, whichever epoch gave that.
+    pub(crate) fn with_last_pardon(epoch: &'a Epoch) -> Self {
+        let pardoned = epoch.config().pardon.as_ref().map(|it| &it.keys);
+        Self { pardoned, ..epoch.revocations() }
+    }
+
     /// Whether the epoch revokes or pardons `key`.
     pub fn covers(&self, key: &Suspect) -> bool {
         let revoked = &self.epoch.config().revoked;

@@ -24,4 +24,9 @@ pub const TRIAL_LEVEL: Level = 200;
 /// The level from which each feature is in force, as in `level >= since::SOME_FEATURE`.
 ///
 /// Each is a number, and stays that number when [`LEVEL`] rises.
-pub mod since {}
+pub mod since {
+    use super::Level;
+
+    /// Holds are records in the ledger, and no salvage has to guess them.
+    pub const RECORDED_HOLDS: Level = 8;
+}

@@ -10,11 +10,37 @@ use quorate_store::Store;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 
+/// The index of each committee's last record of one kind. Each such record points to the one before it.
+#[derive(Default, Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct ListEnds(BTreeMap<Name, u64>);
+
+impl ListEnds {
+    /// Zero if it has none.
+    pub fn newest(&self, committee: &Name) -> u64 {
+        self.0.get(committee).copied().unwrap_or(0)
+    }
+
+    pub fn add(&mut self, committee: Name, index: u64) {
+        self.0.insert(committee, index);
+    }
+
+    /// What it was after the first `length` entries.
+    pub fn within(&self, store: &Store, shard: ShardId, length: u64) -> Result<Self, Error> {
+        let mut newest = self.0.clone();
+        for index in newest.values_mut() {
+            while *index > length {
+                *index = Header::read(store, shard, *index)?.earlier.parent;
+            }
+        }
+        newest.retain(|_, index| *index > 0);
+        Ok(Self(newest))
+    }
+}
+
 /// The part of a [`Directory`] that concerns reports.
 #[derive(Default, Serialize)]
 pub(super) struct Reports {
-    /// The index of each committee's last.
-    newest: BTreeMap<Name, u64>,
+    ends: ListEnds,
     /// That of the first [`Record::EndOfElders`].
     end_of_elders: Option<u64>,
 }
@@ -22,19 +48,19 @@ pub(super) struct Reports {
 impl<'de> Deserialize<'de> for Reports {
     /// A directory that was saved before there were reports ends where this would begin.
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (newest, end_of_elders) = Deserialize::deserialize(from).unwrap_or_default();
-        Ok(Self { newest, end_of_elders })
+        let (ends, end_of_elders) = Deserialize::deserialize(from).unwrap_or_default();
+        Ok(Self { ends, end_of_elders })
     }
 }
 
 impl Reports {
     /// Zero if it has none.
     pub fn newest(&self, committee: &Name) -> u64 {
-        self.newest.get(committee).copied().unwrap_or(0)
+        self.ends.newest(committee)
     }
 
     pub fn add(&mut self, index: u64, filing: &Filing) {
-        self.newest.insert(filing.committee, index);
+        self.ends.add(filing.committee, index);
     }
 
     pub fn end_elders(&mut self, index: u64) {
@@ -43,14 +69,8 @@ impl Reports {
 
     /// What it was after the first `length` entries.
     pub fn within(&self, store: &Store, shard: ShardId, length: u64) -> Result<Self, Error> {
-        let mut newest = self.newest.clone();
-        for index in newest.values_mut() {
-            while *index > length {
-                *index = Header::read(store, shard, *index)?.earlier.parent;
-            }
-        }
-        newest.retain(|_, index| *index > 0);
-        Ok(Self { newest, end_of_elders: self.end_of_elders.filter(|it| *it <= length) })
+        let ends = self.ends.within(store, shard, length)?;
+        Ok(Self { ends, end_of_elders: self.end_of_elders.filter(|it| *it <= length) })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use quorate_protocol::ledger::{Filing, Head, Record};
+use quorate_protocol::ledger::{Cause, Filing, Head, Hold, Record};
 use quorate_protocol::{Link, Name, NodeId};
 use rand::Rng;
 
@@ -22,6 +22,8 @@ fn grow(world: &mut World, records: usize) {
             let (reporter, stolen) = (fixtures::key(0), fixtures::key(world.rng.random()).into());
             let filing = Filing { committee, since: 1, stolen, reporter, signature: None };
             world.append(0, Record::Report(filing.into()));
+            let hold = Hold { committee, epoch: 1, subject: stolen, cause: Cause::Removal };
+            world.append(0, Record::Hold(hold.into()));
         }
         world.run(5);
         while world.rng.random_bool(0.5) {
@@ -39,7 +41,7 @@ fn check(world: &World, node: NodeId) {
         Record::Link(link) => Some((link.epoch().committee(), link.epoch().number())),
         _ => None,
     }));
-    let mut reports = Vec::new();
+    let (mut reports, mut holds) = (Vec::new(), Vec::new());
     for record in world.shards[0].records() {
         head = head.after(record);
         match record {
@@ -48,6 +50,7 @@ fn check(world: &World, node: NodeId) {
             }
             Record::Generation(next) => generation = *next,
             Record::Report(filing) => reports.push(*filing.clone()),
+            Record::Hold(hold) => holds.push(**hold),
             _ => {}
         }
         let view = world.witness(node).view(0, head).unwrap().expect("the prefix is held");
@@ -62,6 +65,8 @@ fn check(world: &World, node: NodeId) {
             assert_eq!(view.epoch(name).unwrap().as_ref(), chain.last().map(|link| link.epoch()));
             let own = reports.iter().rev().filter(|it| it.committee == *name);
             assert!(view.reports(chain[0].epoch()).unwrap().iter().eq(own));
+            let own = holds.iter().filter(|it| it.committee == *name);
+            assert!(view.holds(chain[0].epoch(), usize::MAX).unwrap().unwrap().iter().eq(own));
             assert_eq!(view.epoch_number(name).unwrap(), Some(chain.len() as u64));
             assert_eq!(view.links(name, 0, u64::MAX).unwrap(), *chain);
             for number in 0..chain.len() + 2 {
