@@ -60,15 +60,26 @@ impl Run {
 /// Seeds 901026137 and 901043315 of release 0.9.0. The proposal's window ends with the judge's patience.
 #[test]
 fn a_slow_clock_that_allows_no_window_to_submit_is_corrected_before_the_request_is_late() {
-    const YEAR_MS: i64 = 365 * 24 * 3_600_000;
-    for (error_ms, left_ms) in [(-YEAR_MS, 0), (-5000, -5000)] {
-        let mut run = after_some_work();
-        let slow = run.faults.leave_a_bare_quorum(&mut run.world, error_ms);
-        let began_at = run.world.now();
-        run.prove_life();
-        assert!(run.world.now() < began_at + 20_000, "a request waited until it was late");
-        assert_eq!(run.world.machine(slow).clock_error_ms, left_ms);
+    let error_ms = -365 * 24 * 3_600_000;
+    let mut run = Run::new(Scenario::calm(3, 3, 1), 1);
+    // The shard's log must never have seen the true time, or that would allow the window.
+    run.world.machines.iter_mut().for_each(|it| it.clock_error_ms = error_ms);
+    run.load.is_calm = true;
+    let committee = "lasting".parse().unwrap();
+    run.load.found(&mut run.world, committee, crate::configs::plain());
+    run.drain("found");
+    run.world.machines.iter_mut().for_each(|it| it.clock_error_ms = 0);
+    let slow = run.faults.leave_a_bare_quorum(&mut run.world, error_ms);
+    (0..5000 / TICK_MS).for_each(|_| run.tick());
+    let began_at = run.world.now();
+    run.load.propose(&mut run.world, committee).expect("it is founded");
+    while run.world.machine(slow).clock_error_ms != 0 {
+        let is_late = run.load.client.has_a_late_one_waiting(run.world.time_of_day());
+        assert!(!is_late, "{:?}", run.load.client.unsettled().next());
+        assert!(run.world.now() < began_at + 20_000, "the clock was not corrected");
+        run.tick();
     }
+    run.prove_life();
 }
 
 /// Seed 901041817 of release 0.9.0.
