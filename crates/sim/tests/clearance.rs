@@ -301,16 +301,16 @@ fn nor_is_it_forgotten_if_its_backers_have_reported_the_key_too() {
 
 #[test]
 fn a_revocation_that_was_cut_short_before_the_upgrade_holds_approvals_after_it() {
-    let mut story =
-        Story::of(Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(3, 3, 1) });
+    let mut story = Story::of(Scenario {
+        first_level: quorate_sim::LEVEL_OF_OLD_DATA,
+        ..Scenario::calm(3, 3, 1)
+    });
     let lock = Safeguards { rotation_delay_ms: 3_600_000, veto_threshold: 2, recovery: None };
     story.rotate(0, |it| it.safeguards = Some(lock));
     let last = story.prepare_edit(0, revoke_thief);
     let script = &mut story.script;
     script.insist(0, last).unwrap();
-    script.cut_power(&[0, 1, 2]);
-    (0..3).for_each(|node| script.world.machine(node).has_next_release = true);
-    script.start(&[0, 1, 2]);
+    script.world.migrate();
     script.world.sleep(5000);
     script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
     script.world.sleep(5000);
@@ -365,14 +365,14 @@ fn no_answer_shows_a_hold_that_the_fleet_has_not_witnessed() {
 #[test]
 fn without_safeguards_an_upgrade_or_a_salvage_holds_for_a_lone_report_only_once_its_key_is_removed()
 {
-    let mut story =
-        Story::of(Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(9, 3, 1) });
-    let (script, all) = (&mut story.script, Vec::from_iter(0..9));
+    let mut story = Story::of(Scenario {
+        first_level: quorate_sim::LEVEL_OF_OLD_DATA,
+        ..Scenario::calm(9, 3, 1)
+    });
+    let script = &mut story.script;
     let report = Report::sign(&script.epoch, operator(THIEF).1.key, operator(2).0);
     script.insist(0, Request::Report(report.into())).unwrap();
-    script.cut_power(&all);
-    all.iter().for_each(|node| script.world.machine(*node).has_next_release = true);
-    script.start(&all);
+    script.world.migrate();
     script.world.sleep(5000);
     script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
     script.world.sleep(5000);
@@ -392,15 +392,15 @@ fn without_safeguards_an_upgrade_or_a_salvage_holds_for_a_lone_report_only_once_
 
 #[test]
 fn a_lone_report_that_follows_an_upgrade_a_salvage_and_its_keys_removal_holds_nothing() {
-    let mut story =
-        Story::of(Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(9, 3, 1) });
+    let mut story = Story::of(Scenario {
+        first_level: quorate_sim::LEVEL_OF_OLD_DATA,
+        ..Scenario::calm(9, 3, 1)
+    });
     let lock = Safeguards { rotation_delay_ms: 3_600_000, veto_threshold: 2, recovery: None };
     story.rotate(0, remove_thief);
     story.rotate(0, |it| it.safeguards = Some(lock));
-    let (script, all) = (&mut story.script, Vec::from_iter(0..9));
-    script.cut_power(&all);
-    all.iter().for_each(|node| script.world.machine(*node).has_next_release = true);
-    script.start(&all);
+    let script = &mut story.script;
+    script.world.migrate();
     script.world.sleep(5000);
     script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
     script.world.sleep(5000);

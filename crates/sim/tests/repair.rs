@@ -12,7 +12,7 @@ mod sound_fleets;
 mod vetting;
 
 use quorate_core::{Stop, give_up};
-use quorate_protocol::fleet::{OLDEST_LEVEL, Order};
+use quorate_protocol::fleet::Order;
 use quorate_protocol::{Id, NodeId, Refusal, Reply, Request};
 use quorate_sim::Scenario;
 use quorate_store::{Disk, Options, Scrub, SimDisk, Store};
@@ -539,23 +539,6 @@ fn disks_of_another_life_have_no_damaged_entry_dropped() {
     aged.script.world.sleep(60_000);
     assert_eq!(aged.copies_aside(), [0; 0]);
     assert_eq!(aged.script.world.metrics(leader).unwrap().health.damaged, 1);
-}
-
-/// Nodes of the earlier level cannot say that they have committed another.
-#[test]
-fn a_damaged_entry_that_peers_merely_lack_is_given_up_only_by_an_operator() {
-    let mut aged = Aged::of(Scenario { first_level: OLDEST_LEVEL, ..Scenario::calm(5, 5, 1) }, 1);
-    let leader = spoil_an_entry_that_was_never_committed(&mut aged);
-    aged.script.world.cuts.clear();
-    aged.script.world.sleep(60_000);
-    assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));
-    assert_eq!(aged.script.world.metrics(leader).unwrap().unready, Some("damaged"));
-
-    aged.give_up_log(leader);
-    aged.script.world.sleep(10_000);
-    assert!(aged.script.world.metrics(leader).unwrap().ready);
-    assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));
-    aged.assert_all_reads();
 }
 
 #[test]

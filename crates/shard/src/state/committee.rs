@@ -202,10 +202,7 @@ impl ShardState {
             return Err(self.other_generation());
         }
         if terms.submit_by_ms <= time_ms {
-            return Err(match self.may_be_replayed(terms) {
-                true => Refusal::Interrupted,
-                false => Refusal::TooLate { now_ms: time_ms },
-            });
+            return Err(Refusal::TooLate { now_ms: time_ms });
         }
         let within = |field: &str, value: Millis, span: Millis| {
             let latest_ms = now.likely_ms.saturating_add(span);

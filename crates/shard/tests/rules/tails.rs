@@ -159,12 +159,14 @@ fn a_generation_that_is_drawn_again_denies_nothing_that_was_too_late_by_then() {
     assert_eq!(gap_after(&mut again, bookmark), Some(GapCause::Loss));
 }
 
-/// The same disks are started twice, 32,768 ms apart. The request is still in time, and signs no id.
+/// The same disks are started twice, 32,768 ms apart, and are migrated for the second start.
+/// The request is still in time, and signs no id.
 #[test]
 fn a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice() {
     let [mut lost, mut again] = [0, 1 << 15].map(|later_ms| {
         let mut shard = of_level_6();
         shard.now += later_ms;
+        shard.format = if later_ms > 0 { 7 } else { 6 };
         shard.lose_power();
         shard
     });
@@ -177,40 +179,14 @@ fn a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice() {
     let next = Arc::new(lost.live().successor(config("ab", 2)).unwrap());
     let proposal = Proposal { next, proposer: key('a').public_key(), terms: open.body.terms };
     let replays = [Request::Open(open.into()), Request::Propose(proposal.sign(key('a')).into())];
-    for replay in replays.clone() {
-        assert!(matches!(again.run(replay), Err(Refusal::OnHold { .. })));
+    for replay in replays {
+        assert!(again.run(replay).unwrap_err().to_string().contains("sign no generation_id"));
     }
-    again.wait(1);
-    assert_eq!(open_without_id(&mut again, 60_000), Ok(()));
-    again.wait(60_000);
-    assert_eq!(replays.map(|it| again.run(it).unwrap_err()), [const { Refusal::Interrupted }; 2]);
-    assert_eq!(open_without_id(&mut again, 1000), Ok(()));
 }
 
 /// It still takes requests that sign no id.
 fn of_level_6() -> Shard {
     Shard::of_format(6, Limits::default(), config("abc", 2))
-}
-
-fn open_without_id(shard: &mut Shard, window_ms: Millis) -> Result<(), Refusal> {
-    let mut open = shard.opening('a').body;
-    open.terms.generation_id = None;
-    open.terms.generation = shard.state.bookmark().generation;
-    [open.terms.submit_by_ms, open.terms.deadline_ms] = [shard.now + window_ms; 2];
-    shard.submit_open(&open.sign(key('a'))).map(drop)
-}
-
-#[test]
-fn only_an_outage_in_which_a_number_can_recur_holds_up_requests_without_an_id() {
-    for (outage_ms, is_held) in [(20_000, false), (40_000, true)] {
-        let mut shard = of_level_6();
-        for down_ms in [outage_ms, 1000] {
-            shard.settle_time();
-            shard.now += down_ms;
-            shard.lose_power();
-            assert_eq!(open_without_id(&mut shard, 1000).is_err(), is_held);
-        }
-    }
 }
 
 /// Or the witnesses' head would vouch for a log whose tail the later term had overwritten.

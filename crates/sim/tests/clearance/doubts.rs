@@ -14,10 +14,8 @@ impl Story {
     }
 
     fn after_the_upgrade(&mut self) -> Option<reply::Revocation> {
-        let (script, all) = (&mut self.script, Vec::from_iter(0..9));
-        script.cut_power(&all);
-        all.iter().for_each(|node| script.world.machine(*node).has_next_release = true);
-        script.start(&all);
+        let script = &mut self.script;
+        script.world.migrate();
         script.world.sleep(5000);
         script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
         script.world.sleep(5000);
@@ -46,7 +44,7 @@ impl Story {
 
 #[test]
 fn a_revocation_that_one_member_backed_holds_nothing_after_an_upgrade_or_a_salvage() {
-    let mut story = Story::locked(fleet::OLDEST_LEVEL);
+    let mut story = Story::locked(quorate_sim::LEVEL_OF_OLD_DATA);
     story.prepare_edit(0, revoke_thief);
     assert_eq!(story.after_the_upgrade(), None);
     story.decide(1, 1);
@@ -68,7 +66,7 @@ fn a_hold_outlasts_a_higher_threshold_and_then_the_shards_disks() {
 
 #[test]
 fn the_upgrade_holds_for_a_quorum_of_which_a_member_has_since_left() {
-    let mut story = Story::locked(fleet::OLDEST_LEVEL);
+    let mut story = Story::locked(quorate_sim::LEVEL_OF_OLD_DATA);
     let mut rival = story.script.epoch.config().clone();
     rival.members = [1, THIEF, 4].map(|who| operator(who).1).into();
     for last in [story.prepare(0, rival, &[1, 2, 4]), story.prepare_edit(0, revoke_thief)] {
@@ -132,7 +130,7 @@ fn a_salvage_holds_for_the_keys_that_no_report_names_until_the_loss_is_pardoned(
 #[test]
 #[should_panic(expected = "open bug M96: ")]
 fn the_upgrade_holds_for_a_revocation_that_a_rival_cut_short_by_dropping_the_safeguards() {
-    let mut story = Story::locked(fleet::OLDEST_LEVEL);
+    let mut story = Story::locked(quorate_sim::LEVEL_OF_OLD_DATA);
     let rival = story.prepare_edit(0, |it| it.safeguards = None);
     for last in [rival, story.prepare_edit(0, revoke_thief)] {
         story.script.insist(0, last).unwrap();

@@ -2,7 +2,7 @@
 
 use crate::revivals::says;
 use crate::script::Script;
-use quorate_protocol::fleet::{OLDEST_LEVEL, Order};
+use quorate_protocol::fleet::Order;
 use quorate_protocol::{Failure, Millis, NodeId};
 use quorate_sim::{Scenario, node};
 
@@ -135,14 +135,6 @@ fn a_write_off_does_not_hit_a_later_holder_of_the_number() {
     }
 }
 
-#[test]
-fn no_write_off_names_a_key_while_a_node_could_not_read_that() {
-    let mut script = Script::new(Scenario { first_level: OLDEST_LEVEL, ..Scenario::calm(7, 3, 1) });
-    script.lose(6);
-    let order = Order::WriteOffByKey { nodes: vec![6], keys: vec![node(6).key] };
-    says(script.order(0, order), "once the upgrade is finished");
-}
-
 /// No client could name the key of its new machine afterwards, so a write-off of the old one would hit that.
 #[test]
 fn a_revived_node_is_not_removed_before_its_key_is_listed() {
@@ -228,24 +220,19 @@ fn a_write_off_that_was_never_answered_spares_the_machine_of_a_later_revival() {
     assert!(script.fleet(0).network.written_off.is_empty(), "open bug E33: written off");
 }
 
-/// The command line of 0.8.0 does not tell a new machine that it is a successor, so it starts as blank.
 #[test]
-#[should_panic(expected = "open bug M124: Blank")]
-fn a_revival_of_most_of_a_shard_takes_effect_whichever_release_prepared_it() {
-    use quorate_core::Data;
-    for data in [Data::Inherited, Data::Blank] {
-        let mut script = seven();
-        let shard = script.replicas(0);
-        let item = script.approved(shard[2]);
-        script.world.sleep(2000);
-        shard[..2].iter().for_each(|id| script.lose(*id));
-        let [revival, _] = script.revival(shard[2], &shard[..2]);
-        script.cut_power(&shard[..2]);
-        shard[..2].iter().for_each(|id| script.world.machine(*id).data = data);
-        script.start(&shard[..2]);
-        script.order(shard[2], revival).unwrap();
-        script.world.sleep(30_000);
-        let answer = script.world.call(shard[2], item.reading());
-        assert!(answer.is_ok(), "open bug M124: {data:?} successors leave it at {answer:?}");
-    }
+fn a_revival_of_most_of_a_shard_takes_effect() {
+    let mut script = seven();
+    let shard = script.replicas(0);
+    let item = script.approved(shard[2]);
+    script.world.sleep(2000);
+    shard[..2].iter().for_each(|id| script.lose(*id));
+    let [revival, _] = script.revival(shard[2], &shard[..2]);
+    script.cut_power(&shard[..2]);
+    shard[..2].iter().for_each(|id| script.world.machine(*id).data = quorate_core::Data::Inherited);
+    script.start(&shard[..2]);
+    script.order(shard[2], revival).unwrap();
+    script.world.sleep(30_000);
+    let answer = script.world.call(shard[2], item.reading());
+    assert!(answer.is_ok(), "the successors leave it at {answer:?}");
 }

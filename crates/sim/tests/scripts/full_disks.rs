@@ -192,23 +192,6 @@ fn a_leader_with_no_room_for_votes_hands_over_to_a_low_disk_that_has_some() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M73: ")]
-fn so_it_does_below_level_7() {
-    let first_level = quorate_protocol::fleet::OLDEST_LEVEL;
-    let (mut script, nodes @ [leader, ..]) =
-        keeping_in(Scenario { first_level, ..Scenario::calm(3, 3, 1) }, 40_000);
-    let item = script.open(leader, 60_000);
-    nodes[1..].iter().for_each(|node| script.set_room(*node, 7 * MIB / 4));
-    script.world.sleep(1000);
-    script.set_room(leader, 3 * MIB / 4);
-    script.world.sleep(2000);
-    let answer = script.world.call(leader, item.vote(Choice::Approve));
-    let is_refused = matches!(answer, Err(Failure::Unknown(Unknown::DiskFull { .. })));
-    assert!(!is_refused, "open bug M73: the vote is refused");
-    assert_eq!(script.outcome(leader, &item), Ok(Outcome::Approved));
-}
-
-#[test]
 fn a_leader_with_room_leaves_its_followers_the_last_of_theirs() {
     let (mut script, nodes @ [leader, ..]) = keeping(40_000);
     let items = Vec::from_iter((0..4000).map(|_| script.open(leader, 200_000)));

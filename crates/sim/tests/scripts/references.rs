@@ -92,19 +92,13 @@ fn an_open_signed_anew_finds_the_first_decision_in_memory_and_in_the_archive() {
 
 /// Level 6 approves `stored`, and level 7 is then given `plain`.
 fn open_plainly_after_the_upgrade(stored: &str, plain: &str, is_archived: bool) -> (Script, Item) {
-    let mut scenario = Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(3, 3, 1) };
+    let mut scenario =
+        Scenario { first_level: quorate_sim::LEVEL_OF_OLD_DATA, ..Scenario::calm(3, 3, 1) };
     scenario.tuning.checkpoint_ms = 10_000_000;
     let mut script = if is_archived { archiving(scenario) } else { Script::new(scenario) };
     let first = script.ended(0, stored, Choice::Approve);
     script.ended(0, &format!("{stored}-rejected"), Choice::Reject);
-    (0..3).for_each(|node| script.world.machine(node).has_next_release = true);
-    script.restart(&[0, 1, 2]);
-    script.world.sleep(ARCHIVED_MS);
-    if stored.contains('\u{301}') {
-        let early = script.refer(0, plain, "pay");
-        script.given(0, &early).expect_err("it opens twice before the order");
-    }
-    script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
+    script.world.migrate();
     script.world.sleep(ARCHIVED_MS);
     script.assert_taken(0, stored, &first, Outcome::Approved);
     script.ended(0, &format!("{plain}-rejected"), Choice::Approve);
@@ -142,11 +136,13 @@ fn so_does_one_that_was_stored_with_a_selector_or_in_any_other_spelling() {
 /// The index keeps only the latest record under each name.
 #[test]
 fn a_later_rejection_of_one_spelling_hides_no_approval_of_another() {
-    let scenario = Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(3, 3, 1) };
+    let scenario =
+        Scenario { first_level: quorate_sim::LEVEL_OF_OLD_DATA, ..Scenario::calm(3, 3, 1) };
     let mut script = archiving(scenario);
     script.ended(0, "caf\u{e9}", Choice::Reject);
     script.ended(0, "caf\u{e9}\u{fe0f}", Choice::Approve);
     script.ended(0, "cafe\u{301}", Choice::Reject);
+    script.world.migrate();
     for _ in 0..2 {
         let again = script.refer(0, "caf\u{e9}", "pay");
         script.given(0, &again).expect_err("one invoice opens twice");

@@ -144,49 +144,16 @@ fn open_without_id(script: &mut Script, window_ms: Millis) -> Request {
     Request::Open(open.body.sign(signer(&script.epoch)).into())
 }
 
-/// Such a request from before the outage would have been signed for this number too, had it repeated.
 #[test]
-fn after_a_long_outage_a_request_without_an_id_must_have_been_signed_since() {
-    for is_restored in [false, true] {
-        let first_level = if is_restored { fleet::LEVEL } else { fleet::OLDEST_LEVEL };
-        let scenario = Scenario { first_level, ..Scenario::calm(3, 3, 1) };
-        let (mut script, all) = (Script::new(scenario), [0, 1, 2]);
-        let backup = Backup::take(&mut script.world, 0).unwrap();
-        script.cut_power(&all);
-        script.world.sleep(32_000);
-        if is_restored {
-            all.iter().for_each(|id| script.world.machine(*id).disk.wipe());
-            backup.restore(&mut script.world, &[]);
-        }
-        script.start(&all);
-        let older = open_without_id(&mut script, 55_000);
-        let refusal = script.send(0, older.clone()).unwrap_err();
-        assert!(refusal.can_clear(&older) && refusal.to_string().contains("upgrade"), "{refusal}");
-        let fresh = open_without_id(&mut script, 60_000);
-        match script.send(0, fresh) {
-            Err(why) => assert!(is_restored && why.to_string().contains("generation_id"), "{why}"),
-            taken => assert!(!is_restored && taken == Ok(Outcome::Open)),
-        }
-        script.world.sleep(55_000);
-        assert_eq!(script.send(0, older), Err(Refusal::Interrupted));
-    }
-}
-
-#[test]
-fn a_request_without_an_id_is_refused_once_the_level_is_raised_and_one_that_ran_is_still_answered()
-{
-    let scenario = Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(3, 3, 1) };
-    let mut script = Script::new(scenario);
-    for node in 0..3 {
-        script.world.machine(node).has_next_release = true;
-        script.restart(&[node]);
-        script.world.sleep(5000);
-    }
-    let [early, late] = [(); 2].map(|()| open_without_id(&mut script, 600_000));
+fn a_request_without_an_id_is_refused_and_one_that_ran_before_the_migration_is_still_answered() {
+    let first_level = quorate_sim::LEVEL_OF_OLD_DATA;
+    let mut script = Script::new(Scenario { first_level, ..Scenario::calm(3, 3, 1) });
+    let early = open_without_id(&mut script, 600_000);
     assert_eq!(script.send(0, early.clone()), Ok(Outcome::Open));
-    script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
     script.world.sleep(3000);
+    script.world.migrate();
     assert_eq!(script.send(0, early), Ok(Outcome::Open));
+    let late = open_without_id(&mut script, 600_000);
     let refusal = script.send(0, late.clone()).unwrap_err();
     assert!(!refusal.can_clear(&late) && refusal.to_string().contains("Upgrade"), "{refusal}");
 }

@@ -124,12 +124,6 @@ fn a_survivor_vouches_for_the_keys_that_a_revived_leader_has_listed() {
         assert_eq!(script.fleet(living[0]).unvouched, dead);
         script.order(living[0], list).unwrap();
         script.world.sleep(5000);
-        if level < LEVEL {
-            assert_eq!(untrusted(&mut script, dead[0]), dead);
-            assert_eq!(script.fleet(dead[0]).unvouched, dead);
-            script.order(living[0], Order::RaiseLevel { level: LEVEL.into() }).unwrap();
-            script.world.sleep(5000);
-        }
         assert_eq!(untrusted(&mut script, dead[0]), [0; 0]);
         assert_eq!(script.fleet(dead[0]).unvouched, [0; 0]);
     }
