@@ -189,6 +189,14 @@ fn of_level_6() -> Shard {
     Shard::of_format(6, Limits::default(), config("abc", 2))
 }
 
+fn open_without_id(shard: &mut Shard, window_ms: Millis) -> Result<(), Refusal> {
+    let mut open = shard.opening('a').body;
+    open.terms.generation_id = None;
+    open.terms.generation = shard.state.bookmark().generation;
+    [open.terms.submit_by_ms, open.terms.deadline_ms] = [shard.now + window_ms; 2];
+    shard.submit_open(&open.sign(key('a'))).map(drop)
+}
+
 /// Or the witnesses' head would vouch for a log whose tail the later term had overwritten.
 #[test]
 fn two_terms_that_activate_the_same_link_have_different_ledgers() {
