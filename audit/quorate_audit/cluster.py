@@ -15,6 +15,7 @@ from pathlib import Path
 from random import Random
 
 from . import tls
+from .damage import damage
 from .protobuf import Messages
 from .proxy import Network
 from .record import Trust, now
@@ -22,7 +23,6 @@ from .surfaces import Access
 from .wire import Json
 
 Nodes = Collection[int]
-FLIPPED_BYTES = 8
 _FOR_TENANTS = [
     'credentials_file = "../../credentials.toml"',
     "limits = { connections = 400, in_flight = 4096, waiting = 4096, body_bytes = 16777216 }",
@@ -241,13 +241,7 @@ class Cluster:
             self._snapshot(node).rename(self._data(node))
 
     def damage(self, node: int, rng: Random) -> None:
-        """Flips bytes in the written part of every file of its stores."""
-        for path in sorted(self._data(node).glob("*/**/*")):
-            content = bytearray(path.read_bytes() if path.is_file() else b"")
-            if written := len(content.rstrip(b"\0")):
-                for _ in range(FLIPPED_BYTES):
-                    content[rng.randrange(written)] ^= 0xFF
-                path.write_bytes(content)
+        damage(self._data(node), rng)
 
     async def destroy(self, keep_logs_in: Path) -> None:
         if (self.file).exists():
