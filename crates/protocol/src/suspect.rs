@@ -1,7 +1,7 @@
 //! A key that is said to be stolen, and what ends such a report.
 
 use crate::canonical::Canonical;
-use crate::{Epoch, MAX_REVOKED, Proposal, Terms};
+use crate::{Epoch, MAX_REVOKED, Member, Proposal, Terms};
 use quorate_crypto::{Hash, KeyError, PublicKey, fixed_bytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{borrow::Cow, cell::OnceCell, collections::BTreeSet, fmt, str::FromStr};
@@ -138,6 +138,14 @@ impl<'a> Settlement<'a> {
 }
 
 impl Epoch {
+    /// The members from whom `next` takes their seat, their vote or their right to open.
+    pub fn demoted_by<'a>(&'a self, next: &'a Self) -> impl Iterator<Item = &'a Member> {
+        self.members().iter().filter(|old| {
+            self.decides(&old.key) && !next.decides(&old.key)
+                || next.member(&old.key).is_none_or(|new| old.may_open && !new.may_open)
+        })
+    }
+
     /// What it does to the reports that stood before it.
     pub fn settlement(&self) -> Settlement<'_> {
         Settlement { pardoned: self.pardoned(), ..self.revocations() }

@@ -6,12 +6,12 @@ use itertools::Itertools;
 use quorate_crypto::PublicKey;
 use quorate_planted::planted;
 use quorate_protocol::fleet::{Charter, RosterHistory, RosterReceipt, SignedOrder};
-use quorate_protocol::ledger::{Head, Record};
+use quorate_protocol::ledger::{Cause, Head, Record};
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{CommitteeView, Committees, Revocation};
 use quorate_protocol::{
-    Answer, Link, MAX_PAGE_SEATS, Name, Prefixes, Refusal, Reply, Request, ShardId, Unknown,
-    Verified,
+    Answer, Epoch, GenerationCause, Link, MAX_PAGE_SEATS, Name, Prefixes, Refusal, Reply, Request,
+    ShardId, Unknown, Verified,
 };
 use quorate_witness::View;
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -19,6 +19,8 @@ use std::sync::Arc;
 
 /// Reading any epoch from the store costs as much as this many members do.
 const LEAST_SEATS: usize = 8;
+/// The most records of holds that one read takes from the store. Past that, only the shard can tell.
+const MOST_HOLDS_READ: usize = 64;
 
 pub(super) fn answer(
     host: &Host,
@@ -66,13 +68,7 @@ pub(super) fn answer(
     };
     let Request::Chain { from, limit, times, .. } = **request else {
         let (generation, generation_id) = (view.generation(), view.generation_id());
-        // No record shows whether a pardon of the loss came before the last restore or after it.
-        let is_wiped =
-            || view.births().iter().any(|it| it.cause == quorate_protocol::GenerationCause::Wipe);
-        let is_restored =
-            (host.settings.stand_ins.earlier.is_some() || is_wiped()) && committee != Name::fleet();
-        let is_in_doubt = is_restored || view.has_had_reports(&committee);
-        let revocation = is_in_doubt.then_some(Revocation::Unknown);
+        let revocation = revocation(host, view, &epoch)?;
         let view = CommitteeView { epoch, generation, generation_id, revocation };
         return Ok(Ok(Reply::Committee(view)));
     };
@@ -96,6 +92,23 @@ fn founding(view: &View, committee: Name, shard: ShardId) -> Result<Answer, Stop
         None => view.generation_id(),
     };
     Ok(Ok(Reply::Founding { generation_id }))
+}
+
+/// What holds a committee's approvals, as far as the ledger can tell.
+fn revocation(host: &Host, view: &View<'_>, live: &Epoch) -> Result<Option<Revocation>, Stop> {
+    if view.has_every_hold() {
+        return Ok(match view.holds(live, MOST_HOLDS_READ)? {
+            Some(holds) => Cause::shown(
+                holds.iter().map(|it| it.cause).filter(|_| !planted!("witness-hides-a-hold")),
+            ),
+            None => Some(Revocation::Unknown),
+        });
+    }
+    // No record shows whether a pardon of the loss came before the last restore or after it.
+    let is_wiped = || view.births().iter().any(|it| it.cause == GenerationCause::Wipe);
+    let is_restored = (host.settings.stand_ins.earlier.is_some() || is_wiped())
+        && live.committee() != Name::fleet();
+    Ok((is_restored || view.has_had_reports(&live.committee())).then_some(Revocation::Unknown))
 }
 
 /// What it cost to make, in members read.

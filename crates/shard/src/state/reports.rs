@@ -10,14 +10,17 @@ mod backers;
 mod docket;
 mod doubts;
 mod elders;
+mod holds;
+mod inferred;
 mod salvage;
 mod unfinished;
 
 pub(super) use backers::Backing;
 pub(super) use docket::first_report_bytes;
 pub(super) use elders::{Inquiries, Inquiry};
+pub(super) use holds::Holds;
+pub(super) use inferred::CutShort;
 pub use salvage::Witnessed;
-pub(super) use unfinished::CutShort;
 
 use super::folded::Next;
 use super::share::Holder;
@@ -65,12 +68,12 @@ impl ShardState {
     }
 
     pub(super) fn bytes_of_reports(&self, committee: Name) -> u64 {
-        self.docket(committee).bytes()
+        self.docket(committee).bytes() + self.bytes_of_holds(committee)
     }
 
-    /// The ledger position of a committee's last report, unless a rotation has settled them all.
+    /// The ledger position of a committee's last report or hold, unless a rotation has settled them all.
     pub(super) fn gate_of_reports(&self, committee: Name) -> u64 {
-        self.docket(committee).position
+        self.docket(committee).position.max(self.gate_of_holds(committee))
     }
 
     /// The committees in which a signed report stands.
@@ -83,11 +86,21 @@ impl ShardState {
         let epoch = self.live_in(slot).clone();
         let stop_threshold = epoch.stop_threshold(self.is_elder(epoch.committee()));
         let mut keys = self.docket(epoch.committee()).view(&epoch);
+        keys.extend(self.unreported_subjects(epoch.committee()).map(ReportedKey::by_nobody));
+        keys.sort_by_key(|it| it.key);
         if epoch.config().frozen && self.may_have_lost_reports(epoch.committee()) {
             keys.retain(|it| it.key != Suspect::LOST);
             keys.insert(0, ReportedKey::by_nobody(Suspect::LOST));
         }
         Reply::Reports(Box::new(Reports { epoch, stop_threshold, keys }))
+    }
+
+    /// The held keys that no report names, since those who accused them had no place left for one.
+    fn unreported_subjects(&self, committee: Name) -> impl Iterator<Item = Suspect> {
+        let is_loss = self.is_held_for_a_loss(committee);
+        self.held_subjects(committee).filter(move |it| {
+            !(self.docket(committee).names(it) || is_loss && *it == Suspect::LOST)
+        })
     }
 
     /// Also returns whether it would change anything.
@@ -277,6 +290,9 @@ impl ShardState {
             };
             let standing = docket.standing().chain(own).filter(stands);
             let mut keys = BTreeSet::from_iter(standing.map(|it| it.key));
+            keys.extend(
+                self.unreported_subjects(live.committee()).filter(|it| !settlement.covers(it)),
+            );
             let thaws = live.config().frozen && !next.config().frozen;
             let is_in_doubt = thaws && self.may_have_lost_reports(live.committee());
             keys.extend(Some(Suspect::LOST).filter(|it| is_in_doubt && !settlement.covers(it)));
@@ -332,6 +348,7 @@ impl ShardState {
     /// Must come before `next` enters the ledger. A salvage reads no report that names an earlier pardon
     /// than the live epoch's, and the witnesses may have any prefix of what one entry records.
     pub(super) fn carry_reports_past(&mut self, slot: Slot, next: &Epoch, parent: &Epoch) {
+        self.carry_holds_past(slot, next, parent);
         self.flag_if_held(slot, next, parent);
         for filing in self.left_out_by(slot, next, parent) {
             self.saved.ledger.append(Record::Report(filing.into()));
@@ -345,7 +362,8 @@ impl ShardState {
         if self.count_reports(live.committee()) > 0 {
             self.end_reports(slot, live, parent);
         }
-        self.hold_for_reported_leavers(live, parent);
+        self.end_holds(slot, live);
+        self.infer_from_leavers(live, parent);
         for (by, stolen) in implied_by(link, parent, self.backing()) {
             self.imply(slot, by, &[stolen]);
         }
@@ -358,13 +376,29 @@ impl ShardState {
         }
     }
 
-    fn end_reports(&mut self, slot: Slot, live: &Epoch, parent: &Epoch) {
-        let (settlement, is_v7) = (live.settlement(), self.saved.has_v7_entry);
-        let stands = |it: &StandingReport| match is_v7 && !live.must_settle(parent) {
+    /// Whether a report stands on as it is when `next` follows `parent`.
+    fn outlasts<'a>(
+        &self,
+        next: &'a Epoch,
+        parent: &'a Epoch,
+    ) -> impl Fn(&StandingReport) -> bool + use<'a> {
+        let (settlement, is_v7) = (next.settlement(), self.saved.has_v7_entry);
+        move |it| match is_v7 && !next.must_settle(parent) {
             true => !settlement.ends(it, parent),
             // A thaw has covered what stood as it was proposed. The rest is by those whom it revokes.
-            false => live.pardoned().is_none() && !settlement.settles(&it.key, &it.reporter),
-        };
+            false => next.pardoned().is_none() && !settlement.settles(&it.key, &it.reporter),
+        }
+    }
+
+    /// The keys that will still be reported once `next` has followed `parent`.
+    fn reported_past(&self, slot: Slot, next: &Epoch, parent: &Epoch) -> BTreeSet<Suspect> {
+        let standing = self.docket(next.committee()).standing().filter(self.outlasts(next, parent));
+        let left_out = self.left_out_by(slot, next, parent).into_iter().map(|it| it.stolen);
+        standing.map(|it| it.key).chain(left_out).collect()
+    }
+
+    fn end_reports(&mut self, slot: Slot, live: &Epoch, parent: &Epoch) {
+        let stands = self.outlasts(live, parent);
         let (left_out, position) =
             (self.left_out_by(slot, live, parent), self.saved.ledger.head().length);
         let held = self.held_past(slot, live);

@@ -82,4 +82,6 @@ enum Command {
     Part(state::Parting),
     ProposeInPlace(#[serde(with = "V2")] Box<Signed<Proposal>>),
     Wiped,
+    /// Since version 8.
+    RecordHolds,
 }

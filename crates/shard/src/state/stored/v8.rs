@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 /// The parts of the state that version 7 lacks. Each keeps its default until the log's first entry of
 /// version 8, since no earlier checkpoint holds it.
 #[derive(Default, Clone, Serialize, Deserialize)]
-pub(in crate::state) struct Added {}
+pub(in crate::state) struct Added {
+    pub holds: crate::state::reports::Holds,
+}
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {
     append(&image.saved.v8, to);

@@ -1,0 +1,219 @@
+//! The holds that no epoch shows. Each is a [`Hold`] in the ledger, and ends when an epoch revokes or
+//! pardons its subject.
+//!
+//! A hold begins in one of three ways. A quorum approves a revocation that has to wait, which
+//! [`unfinished`](super::unfinished) notices. A rotation takes a power from a reported key, and does not
+//! settle the report. Or [`Command::RecordHolds`](crate::state::Command::RecordHolds) takes over from the
+//! rules that [infer](super::inferred) holds, which run below level 8 and from a restore until proving closes.
+
+use crate::state::{Batch, ShardState, Slot};
+use quorate_planted::planted;
+use quorate_protocol::fleet::since;
+use quorate_protocol::ledger::{Cause, Hold, Record};
+use quorate_protocol::reply::Revocation;
+use quorate_protocol::{Epoch, MAX_REVOKED, Name, Suspect};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Past this many subjects in one committee, [`Suspect::LOST`] stands for any others. It is as many as
+/// one rotation can revoke.
+const MAX_SUBJECTS: usize = MAX_REVOKED;
+/// Roughly the memory of a held committee, and of each of its subjects in a tree that may be half empty.
+const COMMITTEE_BYTES: u64 = 448;
+const SUBJECT_BYTES: u64 = 80;
+
+/// Version 8 stores it as it is.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(in crate::state) struct Holds {
+    /// No committee's is empty.
+    standing: BTreeMap<Name, Standing>,
+    /// What the ledger's last [`Record::HoldsRecorded`] says.
+    are_recorded: bool,
+}
+
+#[derive(Default, Clone, Serialize, Deserialize)]
+struct Standing {
+    subjects: BTreeMap<Suspect, Cause>,
+    /// The ledger position of the last record, which any answer that shows the hold must wait for.
+    position: u64,
+}
+
+impl ShardState {
+    /// Whether the ledger has every hold, so that none is inferred.
+    pub(in crate::state) fn records_holds(&self) -> bool {
+        self.saved.v8.holds.are_recorded
+    }
+
+    /// Whether a leader at level 8 should log [`RecordHolds`](crate::state::Command::RecordHolds). While proving
+    /// is open, more committees can come that the backup lacked, and those must be held too.
+    pub fn may_record_holds(&self) -> bool {
+        !self.records_holds() && !self.awaits_closing()
+    }
+
+    fn holds_of(&self, committee: Name) -> Option<&Standing> {
+        self.saved.v8.holds.standing.get(&committee)
+    }
+
+    /// The subjects of a committee's recorded holds.
+    pub(super) fn held_subjects(&self, committee: Name) -> impl Iterator<Item = Suspect> {
+        self.holds_of(committee).into_iter().flat_map(|it| it.subjects.keys().copied())
+    }
+
+    pub(super) fn is_held_for_a_loss(&self, committee: Name) -> bool {
+        self.holds_of(committee).and_then(|it| it.subjects.get(&Suspect::LOST))
+            == Some(&Cause::Loss)
+    }
+
+    pub(super) fn gate_of_holds(&self, committee: Name) -> u64 {
+        self.holds_of(committee)
+            .filter(|_| !planted!("hold-is-shown-early"))
+            .map_or(0, |it| it.position)
+    }
+
+    pub(super) fn bytes_of_holds(&self, committee: Name) -> u64 {
+        self.holds_of(committee)
+            .map_or(0, |it| COMMITTEE_BYTES + SUBJECT_BYTES * it.subjects.len() as u64)
+    }
+
+    pub(in crate::state) fn is_revoking(&self, slot: Slot) -> bool {
+        self.revocation(slot).is_some()
+    }
+
+    /// What holds all of a committee's approvals, though no epoch shows it.
+    pub(in crate::state) fn revocation(&self, slot: Slot) -> Option<Revocation> {
+        // Every approval asks this. Only `lost` can be held for a loss, and it sorts first.
+        let recorded = self.holds_of(self.live_in(slot).committee());
+        let first = recorded.and_then(|it| it.subjects.values().next().copied());
+        Cause::shown(first.into_iter().chain(self.inferred_hold(slot)))
+    }
+
+    /// The held keys that `next` neither revokes nor pardons. Their reports do not end with their reporters.
+    pub(super) fn held_past(&self, slot: Slot, next: &Epoch) -> BTreeSet<Suspect> {
+        let all = self.held_subjects(next.committee()).chain(self.inferred_subjects(slot));
+        let settlement = next.settlement();
+        all.filter(|it| !settlement.covers(it)).collect()
+    }
+
+    /// Records a hold for each of `subjects` that has none.
+    pub(super) fn hold(
+        &mut self,
+        slot: Slot,
+        subjects: impl IntoIterator<Item = Suspect>,
+        cause: Cause,
+    ) {
+        let committee = self.live_in(slot).committee();
+        for subject in subjects {
+            let held = self.holds_of(committee).map(|it| &it.subjects);
+            let is_full =
+                held.is_some_and(|it| it.len() >= MAX_SUBJECTS && !it.contains_key(&subject));
+            let subject = if is_full { Suspect::LOST } else { subject };
+            let known = held.and_then(|it| it.get(&subject));
+            if known.is_none_or(|it| cause == Cause::Loss && *it != cause) {
+                self.record_hold(slot, subject, cause);
+            }
+        }
+    }
+
+    fn record_hold(&mut self, slot: Slot, subject: Suspect, cause: Cause) {
+        let live = self.live_in(slot);
+        let hold = Hold { committee: live.committee(), epoch: live.number(), subject, cause };
+        let position = self.saved.ledger.append(Record::Hold(hold.into()));
+        self.edit_holds(slot, |it| it.add(&hold, position));
+    }
+
+    fn edit_holds(&mut self, slot: Slot, edit: impl FnOnce(&mut Standing)) {
+        let committee = self.live_in(slot).committee();
+        let before = self.bytes_of_holds(committee);
+        let all = &mut self.saved.v8.holds.standing;
+        let mut standing = all.remove(&committee).unwrap_or_default();
+        edit(&mut standing);
+        all.extend((!standing.subjects.is_empty()).then_some((committee, standing)));
+        self.charge_reports(slot, before, self.bytes_of_holds(committee));
+    }
+
+    /// Must come before `next` enters the ledger, since the witnesses may have any prefix of what one entry records.
+    pub(super) fn carry_holds_past(&mut self, slot: Slot, next: &Epoch, parent: &Epoch) {
+        // A reader of the ledger looks no further back than the last pardon's parent.
+        if let Some(standing) = self.holds_of(next.committee())
+            && next.pardoned().is_some()
+            && !planted!("pardon-drops-other-holds")
+        {
+            let (mut outlasting, settlement) = (standing.subjects.clone(), next.settlement());
+            outlasting.retain(|subject, _| !settlement.covers(subject));
+            outlasting
+                .into_iter()
+                .for_each(|(subject, cause)| self.record_hold(slot, subject, cause));
+        }
+        if self.records_holds() && self.count_reports(next.committee()) > 0 {
+            let reported = self.reported_past(slot, next, parent);
+            let leavers = parent.demoted_by(next).map(|it| it.key.into());
+            self.hold(slot, leavers.filter(|it| reported.contains(it)), Cause::Removal);
+        }
+    }
+
+    /// The one way in which a hold ends. It must follow the activation of `live`.
+    pub(super) fn end_holds(&mut self, slot: Slot, live: &Epoch) {
+        if self.holds_of(live.committee()).is_some() {
+            let settlement = live.settlement();
+            self.edit_holds(slot, |it| {
+                it.subjects.retain(|subject, _| !settlement.covers(subject))
+            });
+        }
+    }
+
+    /// Records every hold that is inferred now, and infers no more.
+    pub(in crate::state) fn record_holds(&mut self) {
+        if !self.saved.has_v8_entry || !self.may_record_holds() {
+            return;
+        }
+        for (committee, slot) in
+            Vec::from_iter(self.slots.iter().map(|(name, slot)| (*name, *slot)))
+        {
+            if planted!("earlier-holds-are-not-recorded") {
+                break;
+            }
+            let is_lost =
+                self.may_have_lost_epochs(committee) || self.may_have_been_founded_again(committee);
+            self.hold(slot, is_lost.then_some(Suspect::LOST), Cause::Loss);
+            let awaited = self.waiting_revocations(slot).flat_map(|it| it.revoked_keys());
+            self.hold(slot, Vec::from_iter(awaited), Cause::Revocation);
+            let cut_short = self.saved.v7.cut_short.remove(&committee);
+            self.hold(slot, cut_short.into_iter().flatten(), Cause::Earlier);
+        }
+        self.say_if_holds_are_recorded(true);
+    }
+
+    /// A restore has lost whatever holds began after its backup. It writes this record to every witness
+    /// before any node starts, so no read from the witnesses takes the backup's holds for all.
+    pub(in crate::state) fn stop_recording_holds(&mut self) {
+        if self.records_holds() && !planted!("restore-trusts-the-backups-holds") {
+            self.say_if_holds_are_recorded(false);
+        }
+    }
+
+    fn say_if_holds_are_recorded(&mut self, are_recorded: bool) {
+        self.saved.v8.holds.are_recorded = are_recorded;
+        self.saved.ledger.append(Record::HoldsRecorded(are_recorded));
+    }
+
+    /// After a salvage, the ledger's word replaces the log's. The caller must count the usage afresh.
+    pub(super) fn adopt_holds(&mut self, standing: Vec<Hold>, are_recorded: bool) {
+        if are_recorded || !standing.is_empty() {
+            // No earlier checkpoint could keep them.
+            self.enter_format(since::RECORDED_HOLDS, &Batch::default());
+        }
+        let position = self.saved.ledger.head().length;
+        let mut holds = Holds { standing: BTreeMap::new(), are_recorded };
+        for hold in standing.iter().filter(|_| !planted!("salvage-forgets-holds")) {
+            holds.standing.entry(hold.committee).or_default().add(hold, position);
+        }
+        self.saved.v8.holds = holds;
+    }
+}
+
+impl Standing {
+    fn add(&mut self, hold: &Hold, position: u64) {
+        self.subjects.insert(hold.subject, hold.cause);
+        self.position = position;
+    }
+}
