@@ -682,13 +682,3 @@ fn codes_are_the_names_of_the_cases_and_only_unknowns_invite_a_retry() {
         assert_eq!(exit_code(&failure) == 6, unknown || is_forgotten);
     }
 }
-
-#[test]
-fn both_bookmarks_of_a_page_name_their_feed_and_that_for_old_clients_has_no_trail() {
-    let feed = Some(stream::FeedName::new(Hash::ZERO, 3, None));
-    let old = Bookmark { number: 12, feed, ..Bookmark::default() };
-    let bookmark = old.starting_here();
-    let page = Outcomes { shard: 3, bookmark, newest: 12, ..Outcomes::default() };
-    let pb::Outcomes { bookmark: first, named_bookmark: second, .. } = page.to_wire();
-    assert_eq!((first.parse(), second), (Ok(bookmark), Some(old.to_string())));
-}

@@ -4,8 +4,7 @@
 //! little-endian, and a postcard `Frame`. A header comes first and an end mark last.
 
 use crate::record::{Header, Record};
-use crate::{Checker, Findings, v1};
-use serde::de::DeserializeOwned;
+use crate::{Checker, Findings};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
@@ -21,8 +20,8 @@ const THREADS: u16 = 8;
 const QUEUED_CHUNKS: usize = 8;
 
 #[derive(Serialize, Deserialize)]
-enum Frame<'a, H = Header> {
-    Header(H),
+enum Frame<'a> {
+    Header(Header),
     Records { lane: u16, bytes: &'a [u8] },
     End,
 }
@@ -33,7 +32,7 @@ enum Frame<'a, H = Header> {
 pub enum Error {
     #[error("this is not a history written by `quorate bench --history`")]
     NotAHistory,
-    #[error("the history has version {0}, and this program reads versions 1 to {VERSION}")]
+    #[error("the history has version {0}, and this program reads only version {VERSION}")]
     Version(u32),
     #[error("the history is damaged")]
     Damaged,
@@ -92,25 +91,15 @@ pub struct Replayed {
     pub complete: bool,
 }
 
-/// Reads a history of any version, and checks each of its lanes.
+/// Reads a history, and checks each of its lanes.
 pub fn replay(mut from: impl Read) -> Result<Replayed, Error> {
     if read_array(&mut from).ok() != Some(MAGIC) {
         return Err(Error::NotAHistory);
     }
     let version = u32::from_le_bytes(read_array(&mut from).map_err(|_| Error::NotAHistory)?);
-    match version {
-        1 => replay_frames(from, check_v1),
-        VERSION => replay_frames(from, check),
-        _ => Err(Error::Version(version)),
+    if version != VERSION {
+        return Err(Error::Version(version));
     }
-}
-
-type Chunks = Receiver<(u16, Chunk)>;
-
-fn replay_frames<H: DeserializeOwned + Sync>(
-    mut from: impl Read,
-    check: fn(&H, Chunks) -> Result<Vec<Findings>, Error>,
-) -> Result<Replayed, Error> {
     let mut body = Vec::new();
     let Some(Frame::Header(header)) = read_frame(&mut from, &mut body)? else {
         return Err(Error::Damaged);
@@ -123,7 +112,7 @@ fn replay_frames<H: DeserializeOwned + Sync>(
         };
         let mut workers = BTreeMap::new();
         let complete = loop {
-            match read_frame::<H>(&mut from, &mut body)? {
+            match read_frame(&mut from, &mut body)? {
                 None => break false,
                 Some(Frame::End) if from.read(&mut [0])? == 0 => break true,
                 Some(Frame::End | Frame::Header(_)) => return Err(Error::Damaged),
@@ -142,50 +131,23 @@ fn replay_frames<H: DeserializeOwned + Sync>(
     })
 }
 
-fn check(header: &Header, chunks: Chunks) -> Result<Vec<Findings>, Error> {
-    let new = || Checker::new(header.clone());
-    let checkers = follow(chunks, new, |checker, record| _ = checker.handle(&record))?;
-    Ok(checkers.map(Checker::finish).collect())
-}
-
-fn check_v1(header: &v1::Header, chunks: Chunks) -> Result<Vec<Findings>, Error> {
-    let new = || (Checker::new(header.upgrade()), v1::Upgrade::new(header.clone()), 0);
-    let lanes = follow(chunks, new, |(checker, upgrade, records), old| {
-        *records += 1;
-        upgrade.restate(old, |record| _ = checker.handle(&record));
-    })?;
-    let finish = |(checker, _, records): (Checker, _, u64)| {
-        let mut findings = checker.finish();
-        findings.verdict.records = records;
-        findings
-    };
-    Ok(lanes.map(finish).collect())
-}
-
-/// Hands each record to its lane, and returns the lanes.
-fn follow<Lane, R: DeserializeOwned>(
-    chunks: Chunks,
-    new: impl Fn() -> Lane,
-    handle: impl Fn(&mut Lane, R),
-) -> Result<impl Iterator<Item = Lane>, Error> {
+/// Hands each record to its lane's checker.
+fn check(header: &Header, chunks: Receiver<(u16, Chunk)>) -> Result<Vec<Findings>, Error> {
     let mut lanes = BTreeMap::new();
     for (number, Chunk(bytes)) in chunks {
-        let lane = lanes.entry(number).or_insert_with(&new);
+        let lane = lanes.entry(number).or_insert_with(|| Checker::new(header.clone()));
         let mut bytes = bytes.as_slice();
         while !bytes.is_empty() {
-            let record;
+            let record: Record;
             (record, bytes) = postcard::take_from_bytes(bytes).or(Err(Error::Damaged))?;
-            handle(lane, record);
+            lane.handle(&record);
         }
     }
-    Ok(lanes.into_values())
+    Ok(lanes.into_values().map(Checker::finish).collect())
 }
 
 /// None if the file ends first.
-fn read_frame<'a, H: DeserializeOwned>(
-    from: &mut impl Read,
-    body: &'a mut Vec<u8>,
-) -> Result<Option<Frame<'a, H>>, Error> {
+fn read_frame<'a>(from: &mut impl Read, body: &'a mut Vec<u8>) -> Result<Option<Frame<'a>>, Error> {
     let [a, b, c, d, checksum @ ..] = match read_array::<12>(from) {
         Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
         head => head?,

@@ -35,7 +35,6 @@ mod proposal;
 pub mod record;
 mod sends;
 mod succession;
-mod v1;
 mod verdict;
 mod violation;
 

@@ -231,13 +231,12 @@ impl Wire<pb::Outcomes> for Outcomes {
             endings: endings.to_wire(),
             bookmark: bookmark.to_wire(),
             newest,
-            named_bookmark: Some(bookmark.without_trail().to_wire()),
             withheld: withheld.to_wire(),
             other_gap: other_gap.to_wire(),
         }
     }
     fn from_wire(wire: pb::Outcomes) -> Result<Self, Malformed> {
-        let pb::Outcomes { shard, gap, endings, bookmark, newest, withheld, other_gap, .. } = wire;
+        let pb::Outcomes { shard, gap, endings, bookmark, newest, withheld, other_gap } = wire;
         let (withheld, other_gap) = (field!(withheld), field!(other_gap));
         let (gap, endings, bookmark) = (field!(gap), field!(endings), field!(bookmark));
         Ok(Self { shard, gap, endings, bookmark, newest, withheld, other_gap })

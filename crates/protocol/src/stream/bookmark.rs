@@ -103,7 +103,7 @@ impl Bookmark {
         Self { feed: None, ..self }
     }
 
-    /// The form that a client of 0.7.0 or earlier can read.
+    /// The form in which a client of 0.7.0 or earlier saved it.
     pub fn without_trail(self) -> Self {
         Self { trail: Trail::default(), ..self }
     }

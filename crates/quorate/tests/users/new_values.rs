@@ -137,7 +137,7 @@ pub fn serve_relay(
     let (real, own) = (&url["http://".len()..], listener.local_addr().unwrap().to_string());
     desk.write(name, desk.read("net/cluster.toml").replace(real, &own));
     runtime.spawn(async move {
-        let node = Endpoint::from_shared(url).unwrap().user_agent("relay").unwrap();
+        let node = Endpoint::from_shared(url).unwrap();
         let node = QuorateClient::new(node.connect_lazy());
         let service = TowerToHyperService::new(QuorateServer::new(Relay { node, passes, alter }));
         while let Ok((socket, _)) = listener.accept().await {

@@ -3,7 +3,6 @@
 //! So a client that stops reading is no longer read from, and what it is owed stays bounded.
 
 use super::framing::{self, Messages};
-use super::older;
 use crate::intake::Intake;
 use crate::meter::Meter;
 use crate::responder::{Letter, Session};
@@ -37,8 +36,6 @@ pub(super) struct Exchange {
     /// `None` once the client has finished sending.
     requests: Option<Messages>,
     is_probed: bool,
-    /// See [`older`].
-    is_older: bool,
     unanswered: usize,
     /// Holds the stream's place, until another credential needs it.
     evicted: BoxFuture<'static, ()>,
@@ -54,7 +51,6 @@ impl Exchange {
         streams: &Arc<Room>,
         grant: Arc<Grant>,
         meter: Arc<Meter>,
-        is_older: bool,
         body: Body,
     ) -> Result<Self, Status> {
         let evicted = streams.take_for(&grant.account, 1).ok_or_else(too_many_streams)?;
@@ -65,7 +61,6 @@ impl Exchange {
             requests: Some(Messages::new(body, &meter)),
             meter,
             is_probed: false,
-            is_older,
             unanswered: 0,
             evicted: evicted.boxed(),
         })
@@ -100,10 +95,7 @@ impl Exchange {
         Ok(has_more)
     }
 
-    fn encode(&mut self, mut letters: VecDeque<Letter>) -> Bytes {
-        if self.is_older {
-            letters.iter_mut().for_each(|letter| older::refuse_if_misread(&mut letter.response));
-        }
+    fn encode(&mut self, letters: VecDeque<Letter>) -> Bytes {
         let mut batch = Responses::new(self.intake.pressure.crowding_percent(), letters.len());
         letters.iter().for_each(|letter| batch.push(letter.tag, &letter.response));
         self.unanswered -= letters.len();

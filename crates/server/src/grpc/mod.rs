@@ -3,7 +3,6 @@
 mod exchange;
 mod framing;
 mod health;
-mod older;
 
 use crate::body::{self, Unread};
 use crate::credential::Grant;
@@ -75,8 +74,7 @@ impl Services {
             (Some("/Inbox"), Some(grant)) => self.inbox(&grant, { call }.into_body()).await,
             (Some("/Exchange"), Some(grant)) => {
                 let (intake, streams) = (self.intake.clone(), &self.gauges.streams);
-                let is_older = older::is_older(call.headers());
-                Exchange::open(intake, streams, grant, meter, is_older, call.into_body())
+                Exchange::open(intake, streams, grant, meter, call.into_body())
                     .map(framing::respond)
             }
             _ => Ok(Box::pin(self.serve_standard(call, meter)).await),
