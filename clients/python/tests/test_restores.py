@@ -50,6 +50,14 @@ def restart_with_clock(fleet, monkeypatch, offset):
         fleet("cluster", "up", "--dir", "net")
 
 
+def roll_back(data, old):
+    """With the token of the last start, the node takes the copy for a snapshot from its last run."""
+    for token in data.glob("id-*"):
+        shutil.copy(token, old)
+    shutil.rmtree(data)
+    old.rename(data)
+
+
 def back_up_a_branch_and_leave_it(fleet, on_the_branch):
     data, old = fleet.directory / "net/nodes/0/data", fleet.directory / "old"
     fleet("cluster", "down", "--dir", "net")
@@ -58,8 +66,7 @@ def back_up_a_branch_and_leave_it(fleet, on_the_branch):
     made = on_the_branch()
     fleet("fleet", "backup", "--out", "backup")
     fleet("cluster", "down", "--dir", "net")
-    shutil.rmtree(data)
-    old.rename(data)
+    roll_back(data, old)
     fleet("cluster", "up", "--dir", "net")
     return made
 
@@ -309,7 +316,6 @@ def test_the_rest_of_a_page_in_hand_has_the_gap_of_a_loss_since(fleet, config, a
         ) as feed:
             assert next(each.id for page in feed for each in page.certificates) == ids[0]
             fleet("cluster", "down", "--dir", "net")
-            shutil.rmtree(data)
-            shutil.move(old, data)
+            roll_back(data, old)
             fleet("cluster", "up", "--dir", "net")
             assert next(feed).gap == "loss"

@@ -15,6 +15,7 @@
 //! The directory holds the list's token after each step, so a crash at any point changes no verdict. A
 //! start on a directory that does not count renews nothing, so the true disk counts once it is mounted.
 
+use quorate_planted::planted;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -75,6 +76,9 @@ pub struct Found {
     pub contents: Contents,
     /// It holds more than one only if a renewal was cut short.
     pub tokens: BTreeSet<Token>,
+    /// Release 0.9.0 has since moved the node to a copy of it. That release renewed no token, and left a
+    /// mark in the copy instead.
+    pub has_missed_a_move: bool,
     /// An operator has said, since the node's last start, that the node last ran on it.
     pub is_trusted: bool,
 }
@@ -114,14 +118,25 @@ impl Verdict {
     }
 }
 
+impl Found {
+    /// Whether the list names this directory and no other.
+    pub fn is_named_by(&self, listed: &Listed) -> bool {
+        let Listed::Token(named) = listed else { return false };
+        let is_named = |it: &Token| {
+            it == named || planted!("a-copy-passes-for-its-original") && it.line() == named.line()
+        };
+        self.tokens.iter().any(is_named) && !self.has_missed_a_move
+    }
+}
+
 /// Judges a directory by its node's list. An operator's word counts only where the list cannot tell.
 pub fn judge(listed: &Listed, found: &Found) -> Verdict {
-    let is_named = matches!(listed, Listed::Token(it) if found.tokens.contains(it));
+    let is_named = found.is_named_by(listed);
     let verdict = match (found.contents, listed) {
         // The first start may have been cut short after it had named the directory.
         (Contents::New, _) if is_named || *listed == Listed::NeverRan => Verdict::First,
         (Contents::New | Contents::Lost, _) => Verdict::Empty,
-        (Contents::Ledgers, _) if is_named => Verdict::Own,
+        (Contents::Ledgers, _) if is_named || planted!("any-directory-counts") => Verdict::Own,
         (Contents::Ledgers, Listed::NeverRan) => Verdict::ListIsUnused,
         (Contents::Ledgers, Listed::Nothing) => Verdict::Unlisted,
         (Contents::Ledgers, Listed::Token(named)) => {
@@ -163,6 +178,7 @@ mod tests {
             (named("a-6-y"), Ledgers, "a-5-x a-6-y", [Own; 2]),
             (named("a"), Ledgers, "a", [Own; 2]),
             (named("a"), Ledgers, "a a-1-x", [Own; 2]),
+            (named("a"), Ledgers, "a unmoved", [Older; 2]),
             (named("a-1-x"), Ledgers, "a", [Older; 2]),
             (named("a-6-y"), Ledgers, "a-5-x", [Older; 2]),
             (named("a-6-y"), Ledgers, "a-6-z", [Older; 2]),
@@ -176,8 +192,9 @@ mod tests {
             (Listed::Nothing, Ledgers, "", [Unlisted, Trusted]),
             (Listed::NeverRan, Ledgers, "a-5-x", [ListIsUnused, Trusted]),
         ] {
-            let verdict =
-                |is_trusted| judge(&listed, &Found { contents, tokens: tokens(held), is_trusted });
+            let (has_missed_a_move, tokens) = (held.ends_with(" unmoved"), tokens(held));
+            let found = Found { contents, tokens, has_missed_a_move, is_trusted: false };
+            let verdict = |is_trusted| judge(&listed, &Found { is_trusted, ..found.clone() });
             assert_eq!([false, true].map(verdict), verdicts, "{listed:?}, {contents:?}, {held:?}");
         }
     }

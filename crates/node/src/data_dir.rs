@@ -3,15 +3,14 @@
 use crate::owner::OWNER;
 use crate::private;
 use anyhow::{Context, Result, ensure};
-use quorate_core::LOG_DIR;
+use quorate_core::directory::{Contents, Token};
 use quorate_store::FileName;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
-use std::time::SystemTime;
 
 pub const WITNESS_STORE: &str = "witness";
 /// Lies in the witness's store while that has no file of its own, which is until its node has met the others.
@@ -20,9 +19,9 @@ const OPENED: &str = "opened";
 const BLANK: &str = "blank";
 /// Lies in a directory from when its node is made until its first start. No other empty directory has it.
 const NEW: &str = "new";
-/// Begins the name of an empty file, whose name tells this directory from any other that its node has had.
-const ID: &str = "id-";
-/// Begins the name of an empty file that a node leaves in a directory to which it has been moved.
+/// Begins the name of an empty file, which ends in a [`Token`]. A name needs no free block, and no read that could fail.
+const TOKEN: &str = "id-";
+/// Begins the name of an empty file that release 0.9.0 left in a directory to which its node had been moved.
 const MOVED: &str = "moved-";
 /// Holds an operator's word that this is the node's own directory, as the number of the node's last start.
 const TRUSTED: &str = "trusted";
@@ -94,86 +93,43 @@ fn is_blank(dir: &Path) -> Result<bool> {
     exists(&dir.join(BLANK))
 }
 
-/// What a start finds in a directory that it has opened.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Contents {
-    /// What it held when its node was made.
-    New,
-    /// It has been found empty, and has not caught up since.
-    Lost,
-    Ledgers,
-}
-
+/// The directory need not be open, or exist.
 pub fn contents(dir: &Path) -> Result<Contents> {
-    Ok(match is_blank(dir)? {
+    Ok(match lacks_ledgers(dir)? || is_blank(dir)? {
         true if is_new(dir)? => Contents::New,
         true => Contents::Lost,
         false => Contents::Ledgers,
     })
 }
 
-/// A directory has none until a node of release 0.9.0 or later has started on it.
-pub fn id(dir: &Path) -> Result<Option<String>> {
+pub fn tokens(dir: &Path) -> Result<BTreeSet<Token>> {
+    let names = if exists(dir)? { names_in(dir)? } else { Vec::new() };
+    Ok(names
+        .iter()
+        .filter_map(|it| Some(Token(it.to_str()?.strip_prefix(TOKEN)?.into())))
+        .collect())
+}
+
+pub fn leave_token(dir: &Path, token: &Token) -> Result<()> {
+    private::write(&dir.join(format!("{TOKEN}{}", token.0)), "")
+}
+
+/// Removes whatever an earlier list knew the directory by. The list that names `kept` must be durable.
+pub fn remove_other_tokens(dir: &Path, kept: &Token) -> Result<()> {
+    let is_other = |name: &&str| {
+        name.starts_with(MOVED) || name.strip_prefix(TOKEN).is_some_and(|it| it != kept.0)
+    };
     let names = names_in(dir)?;
-    Ok(names.iter().filter_map(|it| it.to_str()?.strip_prefix(ID)).min().map(String::from))
+    names
+        .iter()
+        .filter_map(|it| it.to_str())
+        .filter(is_other)
+        .try_for_each(|it| remove_mark(dir, it))
 }
 
-/// When the file of that id was made, in nanoseconds. No copy of the directory keeps that.
-pub fn birth(dir: &Path, id: Option<&str>) -> Result<Option<String>> {
-    let Some(id) = id else { return Ok(None) };
-    let path = dir.join(format!("{ID}{id}"));
-    let found = fs::metadata(&path).with_context(|| format!("cannot date {}", path.display()))?;
-    Ok(Some(date_of_birth(found.created().ok(), &found)))
-}
-
-/// Some file systems record no birth. Nothing writes to that file, so its last change of status will do.
-fn date_of_birth(recorded: Option<SystemTime>, file: &fs::Metadata) -> String {
-    match recorded.and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok()) {
-        Some(age) => age.as_nanos().to_string(),
-        None => format!("{}{:09}", file.ctime(), file.ctime_nsec()),
-    }
-}
-
-/// A full disk may have no room for that, and must not keep a node from starting.
-pub fn draw_id(dir: &Path) -> Option<String> {
-    let id = format!("{:016x}", rand::random::<u64>());
-    private::write(&dir.join(format!("{ID}{id}")), "").is_ok().then_some(id)
-}
-
-/// Says that the node's move of this number led to the directory of this birth. On a full disk, a later start does.
-pub fn mark_move(dir: &Path, number: u64, birth: &str) -> Result<()> {
-    if !has_seen_move(dir, number, birth)? {
-        _ = private::write(&dir.join(name_of_move(number, birth)), "");
-    }
-    Ok(())
-}
-
-/// Whether it is the directory to which that move led, or has been copied from that one since.
-pub fn has_seen_move(dir: &Path, number: u64, birth: &str) -> Result<bool> {
-    exists(&dir.join(name_of_move(number, birth)))
-}
-
-fn name_of_move(number: u64, birth: &str) -> String {
-    format!("{MOVED}{number}-{birth}")
-}
-
-/// When a file of its stores was last written.
-pub fn last_written(dir: &Path) -> Result<Option<SystemTime>> {
-    let mut last = None;
-    for store in [LOG_DIR, WITNESS_STORE].map(|it| dir.join(it)) {
-        for name in if exists(&store)? { names_in(&store)? } else { Vec::new() } {
-            let path = store.join(name);
-            let written = fs::symlink_metadata(&path).and_then(|it| it.modified());
-            last =
-                last.max(Some(written.with_context(|| format!("cannot date {}", path.display()))?));
-        }
-    }
-    Ok(last)
-}
-
-/// Whether a node has caught up on it at some time. It need not be open.
-pub fn is_filled(dir: &Path) -> Result<bool> {
-    Ok(!lacks_ledgers(dir)? && !is_blank(dir)?)
+/// Whether it holds the mark that release 0.9.0 made of this number and label.
+pub fn has_mark_of_move(dir: &Path, number: u64, label: &str) -> Result<bool> {
+    exists(&dir.join(format!("{MOVED}{number}-{label}")))
 }
 
 /// Has the start after `last_start` take the directory for its own. It needs no lock, since a pod cannot be
@@ -194,9 +150,11 @@ pub fn mark_blank(dir: &Path) -> Result<()> {
 }
 
 /// From now on the directory counts as a disk of the fleet.
+///
+/// The mark of a new directory goes last, so that a first start which is cut short is a first start again.
 pub fn unmark_blank(dir: &Path) -> Result<()> {
-    remove_mark(dir, BLANK)?;
-    mark_opened(dir)
+    mark_store(dir)?;
+    [BLANK, NEW, TRUSTED].iter().try_for_each(|it| remove_mark(dir, it))
 }
 
 fn remove_mark(dir: &Path, mark: &str) -> Result<()> {
@@ -210,8 +168,11 @@ fn remove_mark(dir: &Path, mark: &str) -> Result<()> {
 
 /// Call this only once the list of peers has any loss of data, since it hides that from the next start.
 pub fn mark_opened(dir: &Path) -> Result<()> {
-    remove_mark(dir, NEW)?;
-    remove_mark(dir, TRUSTED)?;
+    [NEW, TRUSTED].iter().try_for_each(|it| remove_mark(dir, it))?;
+    mark_store(dir)
+}
+
+fn mark_store(dir: &Path) -> Result<()> {
     let store = dir.join(WITNESS_STORE);
     fs::create_dir_all(&store)?;
     if has_own_file(&store)? {
@@ -266,20 +227,5 @@ mod tests {
         assert!(start().unwrap() == Contents::Ledgers);
         std::os::unix::fs::symlink(&mark, &mark).unwrap();
         assert!(contents(dir.path()).is_err());
-    }
-
-    #[test]
-    fn a_copy_has_another_birth_also_where_none_is_recorded() {
-        let dir = tempfile::tempdir().unwrap();
-        let [original, copy] = ["original", "copy"].map(|it| dir.path().join(it));
-        let birth = |path| date_of_birth(None, &fs::metadata(path).unwrap());
-        fs::write(&original, "").unwrap();
-        let first = birth(&original);
-        // Some file systems count whole seconds.
-        std::thread::sleep(std::time::Duration::from_millis(1100));
-        let status = std::process::Command::new("cp").arg("-a").args([&original, &copy]).status();
-        assert!(status.unwrap().success());
-        assert_eq!(birth(&original), first);
-        assert_ne!(birth(&copy), first);
     }
 }

@@ -3,8 +3,9 @@
 use crate::command::{Args, read_stand_ins};
 use crate::config::{Config, read_charter};
 use crate::known_peers::{self, KnownPeers};
-use crate::{data_dir, owner};
+use crate::{data_dir, inspect, own_disk, owner};
 use anyhow::{Result, ensure};
+use quorate_core::directory::{Contents, judge};
 use quorate_core::{Stop, give_up};
 use quorate_protocol::ShardId;
 use quorate_store::Disk;
@@ -36,18 +37,20 @@ pub fn accept_empty(config: &Config, args: &Args) -> Result<()> {
     let (dir, id, path) = (&config.data_dir, config.id, peers_file(config, &args.config));
     let fleet = read_stand_ins(config)?.restore.unwrap_or(read_charter(&config.charter)?.network());
     let (disk, _) = owner::open_up_to(args.newest_level(), dir, fleet, id)?;
-    let mut known = KnownPeers::load(&path, fleet, id)?.running_on(dir)?;
-    known.note_start(&path, data_dir::contents(dir)?, args.newest_level())?;
+    let mut known = KnownPeers::load(&path, fleet, id)?;
+    let counts = own_disk::start(&mut known, &path, dir, args.newest_level())?.verdict.counts();
     // It holds the directory's lock.
     let disk = Arc::new(disk);
-    let lacked_orders = data_dir::is_filled(dir)? && give_up::orders(disk.clone())?;
+    let lacked_orders =
+        data_dir::contents(dir)? == Contents::Ledgers && give_up::orders(disk.clone())?;
     if lacked_orders {
         println!("node {id} now counts without the orders that it has lost. Give them again");
     }
+    if !counts {
+        own_disk::accept(&mut known, &path, dir)?;
+    }
     data_dir::unmark_blank(dir)?;
-    if known.is_blank {
-        known.accept_empty();
-        known.save(&path)?;
+    if !counts {
         println!("node {id} now counts without the data that {} has lost", dir.display());
     } else if !lacked_orders {
         println!("node {id} counts already, so nothing was changed");
@@ -71,7 +74,14 @@ pub fn trust(config: &Config, config_file: &Path) -> Result<()> {
     let (dir, id) = (&config.data_dir, config.id);
     let fleet = read_stand_ins(config)?.restore.unwrap_or(read_charter(&config.charter)?.network());
     let known = KnownPeers::load(&peers_file(config, config_file), fleet, id)?;
-    known.check_may_be_own(dir)?;
+    let verdict = judge(&known.disk.listed(), &own_disk::examine(&known, dir)?);
+    ensure!(
+        verdict.counts() || verdict.is_unproven(),
+        "this node did not last catch up on {}. {} {}",
+        dir.display(),
+        inspect::reason(verdict),
+        inspect::next_step(verdict)
+    );
     data_dir::mark_trusted(dir, known.last_start)
 }
 

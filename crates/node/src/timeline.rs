@@ -12,7 +12,7 @@ pub fn give_up(config: &Config, args: &Args, named: &[ShardId]) -> Result<()> {
     let shards = if named.is_empty() { &Vec::from_iter(0..count) } else { named };
     change_disk(config, args, shards, |disk, known| {
         timeline::give_up(disk, shards, count)?;
-        known.forget_originals();
+        crate::own_disk::take_back(known, &config.data_dir)?;
         known.awaits_kept_roster |= shards.contains(&Name::fleet().shard(count));
         if named.is_empty() {
             known.yield_to_rival();

@@ -38,8 +38,15 @@ pub fn has_copy(cluster: &LocalCluster, node: NodeId) -> Result<bool> {
     Ok(paths(cluster, node)?.1.exists())
 }
 
+/// The copy gets the token of the node's last start, so that the node does not know of its loss.
 pub fn restore(cluster: &LocalCluster, node: NodeId) -> Result<()> {
     let (data, copy) = paths(cluster, node)?;
+    for entry in fs::read_dir(&data)? {
+        let name = entry?.file_name();
+        if name.to_string_lossy().starts_with("id-") {
+            fs::copy(data.join(&name), copy.join(&name))?;
+        }
+    }
     remove(&data)?;
     Ok(fs::rename(copy, data)?)
 }

@@ -71,8 +71,7 @@ fn a_wiped_and_a_rolled_back_node_catch_up_and_then_carry_the_cluster() {
 
     network.kill([0, 1]);
     fs::remove_dir_all(network.data_dir(0)).unwrap();
-    fs::remove_dir_all(network.data_dir(1)).unwrap();
-    fs::rename(network.dir.path().join("backup"), network.data_dir(1)).unwrap();
+    network.roll_back_unnoticed(1, "backup");
     network.cluster.start_all().unwrap();
     network.check(&committees);
     network.heal();

@@ -1,6 +1,6 @@
 //! A fleet waits for its disks, and an operator mounts them one machine after another.
 
-use crate::harness::{BINARY, Committee, Network, PATIENCE, run, until};
+use crate::harness::{BINARY, Committee, Network, run, until};
 use quorate_protocol::{NodeId, Payload, checked};
 use std::fs;
 use std::path::PathBuf;
@@ -79,6 +79,12 @@ impl Network {
         self.data_dir(id).with_file_name(name)
     }
 
+    /// Puts `copy` in place of a stopped node's data, with the token that a snapshot from its last run has.
+    pub fn roll_back_unnoticed(&self, id: NodeId, copy: &str) {
+        let script = format!("d=nodes/{id}/data; cp $d/id-* {copy}; rm -r $d; mv {copy} $d");
+        run("sh", &["-ec", &script], self.dir.path());
+    }
+
     fn swap_data(&self, id: NodeId, from: &str, to: &str) {
         fs::rename(self.data_dir(id), self.beside_data(id, to)).unwrap();
         fs::rename(self.beside_data(id, from), self.data_dir(id)).unwrap();
@@ -107,7 +113,6 @@ impl Network {
         let text = fs::read_to_string(&path).unwrap();
         let mut list: serde_json::Map<_, _> = checked::open(&text).unwrap().value;
         list.remove(removed).unwrap();
-        list.remove("births");
         fs::write(path, checked::seal(&list)).unwrap();
     }
 
@@ -141,14 +146,16 @@ impl Network {
         self.quorate("audit export c0 --out c0.jsonl");
     }
 
-    /// On old copies, with the lists of peers as 0.8.0 writes them, and files that have this `date`.
-    fn on_copies_of_the_last_release(date: &str) -> (Self, Vec<Committee>) {
-        let (network, committees) = Self::on_old_copies();
-        for id in 0..3 {
-            network.drop_from_list(id, "own_directory");
-            run("find", &[".", "-exec", "touch", "-d", date, "{}", "+"], &network.data_dir(id));
-        }
-        (network, committees)
+    /// What `quorate disk inspect` makes of a directory beside the node's.
+    fn inspect(&self, id: NodeId, dir: &str) -> serde_json::Value {
+        let line = format!(
+            "\"$0\" disk inspect --config nodes/{id}/node.toml --data-dir nodes/{id}/{dir} --json; echo $?"
+        );
+        let said = run("sh", &["-c", &line, BINARY], self.dir.path());
+        let (report, code) = said.trim().rsplit_once('\n').unwrap();
+        let report: serde_json::Value = serde_json::from_str(report).unwrap();
+        assert_eq!(code, if report["counts"] == true { "0" } else { "1" });
+        report
     }
 }
 
@@ -170,30 +177,15 @@ fn copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone() {
     network.check(&committees);
 }
 
-/// The lists have forgotten the refills, so only the dates tell.
+/// The lists are as 0.8.0 wrote them once they had been replaced. The copies are dated after the last start.
 #[test]
-fn nor_do_they_count_in_the_first_start_after_the_last_release() {
-    let (network, committees) = Network::on_copies_of_the_last_release("1 hour ago");
-    (0..3).for_each(|id| network.drop_from_list(id, "has_lost_data"));
-    network.wait_on_copies_and_go_on_with_disks(&committees);
-}
-
-/// The clocks were fast when the copies were made.
-#[test]
-fn nor_do_they_count_then_if_their_dates_are_wrong() {
-    let (network, committees) = Network::on_copies_of_the_last_release("1 hour");
-    network.wait_on_copies_and_go_on_with_disks(&committees);
-}
-
-/// What is left of E8. The nodes have the same files as on their only disks.
-#[test]
-#[should_panic(expected = "open bug E8: ")]
 fn nor_do_they_count_if_the_last_release_had_also_lost_its_lists() {
-    let (network, _) = Network::on_copies_of_the_last_release("1 hour");
-    (0..3).for_each(|id| network.drop_from_list(id, "has_lost_data"));
-    network.cluster.start_all().unwrap();
-    let serving = network.cluster.wait_until_serving(PATIENCE);
-    assert!(serving.is_err(), "open bug E8: the copies passed for the disks");
+    let (network, committees) = Network::on_old_copies();
+    for id in 0..3 {
+        ["own_directory", "has_lost_data"].iter().for_each(|it| network.drop_from_list(id, it));
+        run("find", &[".", "-exec", "touch", "-d", "1 hour", "{}", "+"], &network.data_dir(id));
+    }
+    network.wait_on_copies_and_go_on_with_disks(&committees);
 }
 
 #[test]
@@ -296,6 +288,8 @@ fn the_originals_that_a_move_to_new_disks_left_under_mount_points_do_not_count()
     network.work(&mut committees);
     network.kill(0..3);
     (0..3).for_each(|id| network.swap_data(id, "mount-point", "disk"));
+    // Where no births are recorded, this once made the originals pass for new copies.
+    (0..3).for_each(|id| _ = run("chmod", &["-R", "u+rw", "."], &network.data_dir(id)));
     network.start_and_wait_for_an_operator(&committees);
     network.kill(0..3);
     (0..3).for_each(|id| network.swap_data(id, "disk", "mount-point"));
@@ -309,7 +303,7 @@ fn the_originals_that_a_move_to_new_disks_left_under_mount_points_do_not_count()
     network.heal();
 }
 
-/// Like `rsync`, this keeps the file of the id. The disks that are left at last hold the marks of earlier moves.
+/// Like `rsync` without `--delete`, this leaves a disk's old token beside the new one.
 #[test]
 fn data_that_is_synced_back_onto_its_first_disk_counts_and_what_it_leaves_does_not() {
     let network = Network::up(3, 3);
@@ -324,7 +318,7 @@ fn data_that_is_synced_back_onto_its_first_disk_counts_and_what_it_leaves_does_n
         }
         network.cluster.start_all().unwrap();
         until("it serves", || {
-            assert!(!network.log(0).contains("other data than it last ran on"), "on the {to} disk");
+            assert!(!network.log(0).contains("counts as an empty disk"), "on the {to} disk");
             network.cluster.wait_until_serving(Duration::from_secs(1)).is_ok()
         });
         network.heal();
@@ -336,7 +330,7 @@ fn data_that_is_synced_back_onto_its_first_disk_counts_and_what_it_leaves_does_n
 
     network.kill(0..3);
     (0..3).for_each(|id| network.swap_data(id, "first", "spare"));
-    // The second start finds the marks that the first has written.
+    // The second start finds the lists that the first has written.
     for _ in 0..2 {
         network.start_and_wait_for_an_operator(&committees);
         network.kill(0..3);
@@ -344,20 +338,95 @@ fn data_that_is_synced_back_onto_its_first_disk_counts_and_what_it_leaves_does_n
     assert!(network.refusal(0, "--trust-disk").contains("did not last catch up on"));
 }
 
-/// Here the older directories stand for the disks, without which the nodes have run.
+/// Each copy is new to its node, as after a restore from a backup of its files.
 #[test]
-fn no_word_makes_a_directory_count_that_missed_the_last_start_of_the_last_release() {
-    let (network, committees) = Network::on_copies_of_the_last_release("1 hour ago");
-    let is_refused = |id| network.refusal(id, "--trust-disk").contains("or unmount that");
-    assert!(is_refused(0));
-    (0..2).for_each(|id| network.swap_data(id, "disk", "mount-point"));
-    network.start_and_wait_for_an_operator(&committees);
+fn copies_from_before_the_last_start_wait_and_no_word_makes_them_count() {
+    let network = Network::up(3, 3);
     network.kill(0..3);
-    (0..2).for_each(|id| network.swap_data(id, "mount-point", "disk"));
-    assert!((0..3).all(is_refused));
-    network.start_and_wait_for_an_operator(&committees);
+    (0..3).for_each(|id| _ = run("cp", &["-a", "data", "old"], &network.beside_data(id, "")));
+    network.heal();
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
     network.kill(0..3);
-    assert!((0..3).all(is_refused));
+    (0..3).for_each(|id| network.swap_data(id, "old", "disk"));
+    network.start_and_wait_for_an_operator(&committees);
+    assert!(network.refusal(0, "--trust-disk").contains("newer copy"));
+
+    // One old disk of three catches up by itself.
+    network.kill(0..3);
+    (1..3).for_each(|id| network.swap_data(id, "disk", "old"));
+    network.heal();
+    network.check(&committees);
+    assert_eq!(["data", "disk"].map(|it| network.inspect(0, it)["counts"] == true), [true, false]);
+}
+
+/// The two executions of a false `--trust-disk` in `docs/promises.md`.
+#[test]
+fn with_no_list_a_true_word_and_a_false_one_leave_the_nodes_the_same_files() {
+    let network = Network::up(3, 3);
+    let sh = |script: &str| run("sh", &["-ec", script], network.dir.path());
+    let give_word = || {
+        sh("rm nodes/*/node.peers.json");
+        (0..3).for_each(|id| network.trust_disk(id));
+    };
+    let epoch = || network.quorate("committee show c0");
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
+    network.kill(0..3);
+    sh("for n in 0 1 2; do cp -a nodes/$n/data nodes/$n/copy; done");
+
+    // The word is true, and the fleet must go on with what it has.
+    give_word();
+    sh("cp -a nodes true");
+    network.heal();
+    network.check(&committees);
+    let first = epoch();
+
+    // The fleet rotates. Then the word is given for the copies, and the rotation is undone.
+    committees.iter_mut().for_each(|it| it.may_sign_anew = true);
+    network.work(&mut committees);
+    assert_ne!(epoch(), first);
+    network.kill(0..3);
+    sh(
+        "rm -r home; for n in 0 1 2; do rm -r nodes/$n/data; cp -a nodes/$n/copy nodes/$n/data; done",
+    );
+    give_word();
+    sh("diff -r -x node.log -x node.pid nodes true");
+    network.heal();
+    assert_eq!(epoch(), first);
+}
+
+#[test]
+fn inspect_gives_the_verdict_of_a_start_and_its_next_step_and_writes_nothing() {
+    let network = Network::up(1, 1);
+    let sh = |script: &str| run("sh", &["-ec", script], &network.beside_data(0, ""));
+    let expect = |dir: &str, verdict: &str, step: &str| {
+        let report = network.inspect(0, dir);
+        assert_eq!(report["verdict"], verdict);
+        assert!(report["next_step"].as_str().unwrap().contains(step), "{report}");
+    };
+    let said = network.quorate("disk inspect --config nodes/0/node.toml");
+    assert!(said.starts_with("own: The node last ran on this directory."), "{said}");
+    network.kill([0]);
+    sh("cp -a data old; cp node.peers.json old-list");
+    network.heal();
+    network.kill([0]);
+    let files = || sh("find . -printf '%p %T@\\n'");
+    let before = files();
+    expect("old", "older", "--accept-empty");
+    expect("missing", "empty", "mount it");
+    assert_eq!(files(), before);
+
+    sh("cp old-list node.peers.json");
+    expect("data", "list_is_older", "--trust-disk");
+    network.reset_lists_of_peers();
+    expect("data", "list_is_unused", "delete this copy");
+    sh("rm node.peers.json");
+    expect("data", "unlisted", "--trust-disk");
+    network.trust_disk(0);
+    expect("data", "trusted", "Start the node");
+    network.heal();
+    expect("data", "own", "Start the node");
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn a_retired_fleet_key_writes_off_nobody_after_a_disk_goes_back() {
 /// Three nodes of five hold the rotation. One loses its disk, and the order names the others.
 fn write_off_with_a_retired_key(has_old_disk: bool) {
     let network = Network::up(5, 5);
-    let (disk, old_disk) = (network.data_dir(2), network.dir.path().join("old"));
+    let disk = network.data_dir(2);
     if has_old_disk {
         network.kill([2]);
         run("cp", &["-a", disk.to_str().unwrap(), "old"], network.dir.path());
@@ -34,9 +34,10 @@ fn write_off_with_a_retired_key(has_old_disk: bool) {
     network.quorate("rotation propose fleet --remove operator --add ann.pub --approve --key fleet/operator.key --key ann.key --yes");
     assert!(network.quorate("committee show fleet").contains("epoch 2"));
     network.kill(0..3);
-    fs::remove_dir_all(&disk).unwrap();
     if has_old_disk {
-        fs::rename(old_disk, disk).unwrap();
+        network.roll_back_unnoticed(2, "old");
+    } else {
+        fs::remove_dir_all(&disk).unwrap();
     }
     (2..5).for_each(|id| network.cluster.start(id).unwrap());
     let fleet = || network.with_client(async |client| client.via(3).fleet().await.unwrap());

@@ -78,8 +78,8 @@ fn a_founder_stays_out_when_its_peers_lose_their_disks_or_get_old_ones() {
 
     // Every replica that runs now believes in the charter's roster.
     network.kill(0..3);
-    [0, 1].into_iter().for_each(|id| fs::remove_dir_all(network.data_dir(id)).unwrap());
-    fs::rename(network.dir.path().join("backup"), network.data_dir(0)).unwrap();
+    fs::remove_dir_all(network.data_dir(1)).unwrap();
+    network.roll_back_unnoticed(0, "backup");
     [0, 1, REMOVED].into_iter().for_each(|id| network.cluster.start(id).unwrap());
     network.assert_told_and_silent(REMOVED);
     assert_eq!(network.metric(REMOVED, "quorate_peer_connections_total"), Some(0.0));

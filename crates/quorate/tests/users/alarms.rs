@@ -364,7 +364,7 @@ fn a_locked_proposal_that_a_restart_interrupts_or_a_rollback_loses_is_an_alarm()
 
     revoke();
     assert_eq!(gist(&paged(&desk, "vault", 2)), [["waiting", "open"]]);
-    restart("rm -r net/nodes/0/data && mv backup net/nodes/0/data");
+    restart(&crate::desk::roll_back(0, "backup"));
     let watch = "timeout 60 quorate watch vault --state 'pager vault' --count 1";
     desk.exits(6, &format!(": > paged; {watch} -- sh -c 'cat >> paged'"), "lost data");
     let paged =
@@ -393,7 +393,7 @@ fn a_running_pager_gets_a_loss_and_then_the_takeover_that_follows_it() {
         })
     };
     await_page(&evict("erin"));
-    restart("rm -r net/nodes/0/data && mv backup net/nodes/0/data");
+    restart(&crate::desk::roll_back(0, "backup"));
     await_page(r#""cause":"loss""#);
     await_page(&evict("dana"));
 }

@@ -172,7 +172,7 @@ fn a_backup_replaces_none_that_holds_what_it_lacks() {
     desk.ok(&format!("{RESTORE} && quorate cluster up --dir restored"));
     assert_kept(RESTORED);
     // The log of a disk that was put back soon grows past the backup's.
-    restart("rm -r net/nodes/0/data && mv old net/nodes/0/data");
+    restart(&crate::desk::roll_back(0, "old"));
     approve_many(&desk, 20, 1);
     assert_kept("");
     restart("rm -r net/nodes/0/data && quorate node --config net/nodes/0/node.toml --accept-empty");

@@ -99,7 +99,7 @@ fn a_rewind_a_fork_and_an_impostor_are_noticed() {
         "--genesis says",
     );
 
-    restart("rm -r net/nodes/0/data && cp -R epoch-1 net/nodes/0/data");
+    restart(&crate::desk::roll_back(0, "epoch-1"));
     desk.exits(7, "quorate decision open treasury hello -y", "rewind or a fork");
     desk.exits(7, "quorate committee history treasury", "rewind or a fork");
     rotate("elsewhere", "--max-life 2d");

@@ -1,6 +1,6 @@
 //! Data directories that are put back as they once were.
 
-use crate::desk::{Desk, treasury};
+use crate::desk::{Desk, roll_back, treasury};
 
 const AWAIT_HEALTH: &str = "quorate fleet status --healthy --wait 120s";
 
@@ -30,7 +30,7 @@ fn one_old_disk_does_not_outrank_a_shard_that_began_again_by_slow_clocks() {
     let open = "quorate decision open treasury pay --approve -k alice.key -k bob.key";
     let paid = desk.id(&format!("{slow} {open}"));
 
-    desk.ok(&format!("quorate cluster down --dir net && rm -r {0} && mv old {0}", data[1]));
+    desk.ok(&format!("quorate cluster down --dir net && {}", roll_back(&replicas[1], "old")));
     desk.ok("quorate cluster up --dir net");
     assert_eq!(desk.json(&format!("quorate decision show treasury {paid}"))["outcome"], "approved");
 }

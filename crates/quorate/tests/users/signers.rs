@@ -411,7 +411,7 @@ fn a_running_watch_tells_of_a_rollback_of_everything_and_a_signer_outlasts_it() 
         Running::start(&desk, &format!("quorate signer -p bob --json -- sh -c '{policy}'"));
     assert_eq!(signer.next()["action"], "abstain");
 
-    restart("rm -r net/nodes/0/data && mv backup net/nodes/0/data");
+    restart(&crate::desk::roll_back(0, "backup"));
     expect(&mut watch, &lost, "interrupted");
     assert_eq!(watch.next()["missing"]["period"]["cause"], "loss");
     crate::executor::until("it exits at the gap", || !watch.is_alive());

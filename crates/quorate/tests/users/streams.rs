@@ -98,7 +98,7 @@ fn a_bookmark_outlives_a_restart_and_a_rollback_is_a_gap() {
     assert_eq!(execute(&desk, 0, "", "has restarted"), ["missed", "lost"]);
 
     // The numbers that the executor has passed are given out again.
-    while_down(&format!("rm -r '{data}' && mv copy '{data}'"));
+    while_down(&crate::desk::roll_back(0, "copy"));
     approve(&desk, "new");
     approve(&desk, "newer");
     assert_eq!(execute(&desk, 6, "", "GAP: shard"), [""; 0]);

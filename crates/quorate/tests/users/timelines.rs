@@ -1,6 +1,6 @@
 //! A whole fleet goes back to old disks and goes on. Then a disk from the abandoned time starts.
 
-use crate::desk::{Desk, treasury};
+use crate::desk::{Desk, roll_back, treasury};
 
 const RUNBOOK: &str = include_str!("../../../../docs/recovery.md");
 const RESTART: &str = "quorate cluster down --dir net && quorate cluster up --dir net";
@@ -16,7 +16,7 @@ fn two_timelines() -> (Desk, String) {
     let elsewhere = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=net/cluster.toml";
     desk.ok(&format!("{elsewhere} {remove} -k bob.key --remove Carol"));
     desk.ok("quorate cluster down --dir net && cp -a net/nodes/0/data abandoned");
-    desk.ok("for n in 0 1 2 3 4; do rm -r net/nodes/$n/data && mv old$n net/nodes/$n/data; done");
+    desk.ok(&format!("for n in 0 1 2 3 4; do {}; done", roll_back("$n", "old$n")));
     desk.ok("quorate cluster up --dir net");
     desk.ok(&format!("{remove} -k carol.key --remove bob"));
     let paid = desk.id("quorate decision open treasury pay --approve -k alice.key -k carol.key");
@@ -62,9 +62,7 @@ fn every_node_names_a_fork_in_which_one_side_gave_an_order() {
     let desk = treasury("--nodes 3 --shards 1 --threads 1");
     let copy = |to: &str| format!("for n in 0 1 2; do cp -a net/nodes/$n/data {to}$n; done");
     let put_back = |nodes: &str, from: &str| {
-        format!(
-            "for n in {nodes}; do rm -r net/nodes/$n/data && mv {from}$n net/nodes/$n/data; done"
-        )
+        format!("for n in {nodes}; do {}; done", roll_back("$n", &format!("{from}$n")))
     };
     let (down, up) = ("quorate cluster down --dir net", "quorate cluster up --dir net");
     desk.ok(&format!("{down} && {} && {up}", copy("old")));
@@ -103,7 +101,7 @@ fn a_timeline_with_no_replica_keeps_the_decisions_from_before_the_fork() {
     let elsewhere = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=net/cluster.toml";
     desk.ok(&format!("{elsewhere} {remove} -k bob.key --remove carol"));
     let abandoned = desk.id(&format!("{elsewhere} {}", pay.replace(" pay ", " other ")));
-    let go_back = "mv net/nodes/$n/data abandoned$n && mv old$n net/nodes/$n/data";
+    let go_back = "cp net/nodes/$n/data/id-* old$n && mv net/nodes/$n/data abandoned$n && mv old$n net/nodes/$n/data";
     desk.ok(&format!("{down} && for n in 0 1 2 3 4; do {go_back}; done && {up}"));
     desk.ok(&format!("{remove} -k carol.key --remove bob"));
     desk.ok(&format!("{RESTART} && {down}"));

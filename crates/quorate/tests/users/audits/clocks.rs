@@ -153,7 +153,7 @@ fn an_export_after_another_is_refused_if_disks_went_back_past_that_one() {
     desk.json("quorate audit export treasury --out first");
     while_down("true");
     desk.json("quorate audit export treasury --after first --out second");
-    while_down("rm -r net/nodes/0/data && mv old net/nodes/0/data");
+    while_down(&crate::desk::roll_back(0, "old"));
     let export = "quorate audit export treasury --after second --out third";
     desk.exits(3, export, "lost data");
     desk.exits(0, &format!("{export} --allow-gaps"), "GAP");
@@ -177,7 +177,7 @@ fn an_export_after_another_has_what_was_open_in_it_though_its_generation_is_lost
         while_down("rm -rf old && cp -R net/nodes/0/data old");
     }
     desk.json("quorate audit export treasury --out first");
-    while_down("rm -r net/nodes/0/data && mv old net/nodes/0/data");
+    while_down(&crate::desk::roll_back(0, "old"));
     desk.json(&format!("quorate decision approve treasury {open} -p bob"));
     desk.json("quorate audit export treasury --after first --allow-gaps --out second");
     assert!(desk.read("second").contains(&hex::encode("slow")), "it is in no export as approved");

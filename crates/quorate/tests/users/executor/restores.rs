@@ -52,7 +52,7 @@ fn copy_disks(desk: &Desk) {
 }
 
 fn go_back_to_old_disks(desk: &Desk) {
-    desk.ok("quorate cluster down --dir net && rm -r net/nodes/0/data && mv old net/nodes/0/data");
+    desk.ok(&format!("quorate cluster down --dir net && {}", crate::desk::roll_back(0, "old")));
     desk.ok("quorate cluster up --dir net");
 }
 

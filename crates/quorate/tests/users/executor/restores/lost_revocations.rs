@@ -96,7 +96,7 @@ fn nor_if_he_sends_it_to_a_fleet_that_was_wiped() {
 #[test]
 #[should_panic(expected = "open bug M112: ")]
 fn nor_to_one_that_was_rolled_back() {
-    let desk = found_again_after("rm -r net/nodes/0/data && cp -R old net/nodes/0/data");
+    let desk = found_again_after(&crate::desk::roll_back(0, "old"));
     let listed = desk.run("quorate decision list vault --all").1;
     assert!(listed.contains("approved"), "{listed}");
     assert!(listed.contains("HELD"), "open bug M112: his approval is clear");

@@ -1,0 +1,256 @@
+//! Carries out the rule of [`quorate_core::directory`] on a node's real files: it gathers what the rule
+//! judges, and renews the token that the list of peers and the data directory share.
+//!
+//! A node whose directory counts starts even if it has no room to renew its token, and renews it once it
+//! can. Any other node must be able to write its list, since its last directory would go on counting.
+
+use crate::data_dir;
+use crate::known_peers::KnownPeers;
+use anyhow::{Context, Result, ensure};
+use quorate_core::Data;
+use quorate_core::directory::{Found, Listed, Token, Verdict, judge};
+use quorate_protocol::fleet::Level;
+use serde::{Deserialize, Serialize};
+use std::ops::Not;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tracing::warn;
+
+const RENEW_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// Release 0.9.0 wrote this in place of a token, if it could name no directory.
+const FORGOTTEN: &str = "forgotten";
+pub const KEEP_THE_LIST: &str = "Set `peers_file` to a writable place that nothing else writes";
+const MUST_NOTE_DIRECTORY: &str =
+    "this node has another data directory than before, and must note that in its list of peers";
+
+/// What the list of peers holds about the node's data directory. Release 0.9.0 reads the same fields.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Note {
+    /// The node has had a data directory.
+    has_started: bool,
+    /// It runs on a directory that does not count, and has not caught up since.
+    is_blank: bool,
+    /// The token of the directory that last counted. Any other lacks what the node has confirmed since.
+    #[serde(rename = "own_directory", skip_serializing_if = "Option::is_none")]
+    token: Option<Token>,
+    /// How often release 0.9.0 had seen the node move to a copy of its directory. A renewal clears it.
+    moves: u64,
+    /// The last of these is the label in that release's mark of the last move.
+    #[serde(rename = "births", skip_serializing_if = "Vec::is_empty")]
+    labels_of_moves: Vec<String>,
+    /// An operator has said that its own directory is gone, and it has not caught up since.
+    #[serde(skip_serializing_if = "Not::not")]
+    is_accepted: bool,
+    /// It has taken a dead node's place, and has yet to catch up for the first time.
+    #[serde(skip_serializing_if = "Not::not")]
+    is_successor: bool,
+}
+
+impl Note {
+    /// Stands in for a list that is missing or damaged.
+    pub fn lost() -> Self {
+        Self { is_blank: true, ..Self::default() }
+    }
+
+    pub fn of_successor() -> Self {
+        Self { is_successor: true, ..Self::default() }
+    }
+
+    pub fn listed(&self) -> Listed {
+        match &self.token {
+            Some(token) if token.0 != FORGOTTEN => Listed::Token(token.clone()),
+            None if !self.has_started && !self.is_blank => Listed::NeverRan,
+            _ => Listed::Nothing,
+        }
+    }
+
+    pub fn data(&self) -> Data {
+        match (self.is_blank, self.is_accepted) {
+            (true, _) if self.is_successor => Data::Inherited,
+            (true, _) => Data::Blank,
+            (_, true) => Data::Lost,
+            _ => Data::Own,
+        }
+    }
+
+    pub fn has_to_catch_up(&self) -> bool {
+        self.data() != Data::Own
+    }
+
+    /// From now on only the directory that holds this token counts. With no token, none does.
+    fn name(&mut self, token: Option<Token>) {
+        (self.token, self.is_blank, self.moves) = (token, false, 0);
+        self.labels_of_moves.clear();
+    }
+
+    /// Whether the list names a directory, and `found` is not that one.
+    fn names_another(&self, found: &Found) -> bool {
+        let listed = self.listed();
+        matches!(listed, Listed::Token(_)) && !found.is_named_by(&listed)
+    }
+}
+
+/// Reads what there is to judge of a directory, and writes nothing.
+pub fn examine(known: &KnownPeers, dir: &Path) -> Result<Found> {
+    let Note { moves, labels_of_moves, .. } = &known.disk;
+    let has_missed_a_move = match labels_of_moves.last() {
+        Some(label) if *moves > 0 => !data_dir::has_mark_of_move(dir, *moves, label)?,
+        _ => false,
+    };
+    Ok(Found {
+        contents: data_dir::contents(dir)?,
+        tokens: data_dir::tokens(dir)?,
+        has_missed_a_move,
+        is_trusted: data_dir::is_trusted(dir, known.last_start)?,
+    })
+}
+
+/// The first step of a renewal.
+fn draw(note: &Note, dir: &Path) -> Result<Token> {
+    let token = Token::next(note.token.as_ref(), &data_dir::tokens(dir)?, rand::random());
+    data_dir::leave_token(dir, &token).map(|()| token)
+}
+
+/// The last step of a renewal. A token that stays does no harm, since no list names it.
+fn sweep(dir: &Path, kept: &Token) {
+    if let Err(error) = data_dir::remove_other_tokens(dir, kept) {
+        warn!("{error:#}");
+    }
+}
+
+pub struct Start {
+    pub verdict: Verdict,
+    /// The directory counts, but its token could not be renewed. See [`renew_later`].
+    pub must_renew_later: bool,
+}
+
+/// Judges the directory, and notes the start in the list at `path`. It must come before the stores open.
+pub fn start(known: &mut KnownPeers, path: &Path, dir: &Path, newest: Level) -> Result<Start> {
+    // A later release's directory is refused by itself, so this is a copy from before the upgrade.
+    ensure!(
+        known.data_format <= newest,
+        "{} says that a later release has run this node. Going back on older data would undo \
+         what the fleet has acknowledged since, so run that release, or restore a backup",
+        path.display()
+    );
+    let (before, found) = (known.clone(), examine(known, dir)?);
+    let verdict = judge(&known.disk.listed(), &found);
+    ensure!(
+        verdict != Verdict::ListIsUnused,
+        "{} says that this node has never run, but its data directory has been used. A list that does \
+         not last cannot tell the disk from an old copy. {KEEP_THE_LIST}, delete this copy, and start the node",
+        path.display()
+    );
+    let drawn = verdict.counts().then(|| draw(&known.disk, dir)).and_then(warn_if_failed);
+    if drawn.is_some() || verdict == Verdict::Trusted {
+        known.disk.name(drawn.clone());
+    }
+    (known.disk.has_started, known.disk.is_blank) = (true, !verdict.counts());
+    known.has_lost_data |= !verdict.counts();
+
+    // A node that has no list finds its loss again at each start. Any other would forget it.
+    let is_saved = if known.has_lost_data && !before.has_lost_data && !before.disk.is_blank {
+        known.note_loss(path).map(|()| true)?
+    } else if before.disk.names_another(&found) {
+        known.save(path).context(MUST_NOTE_DIRECTORY).map(|()| true)?
+    } else if !before.disk.has_started && verdict.counts() {
+        let why = format!(
+            "this node must note its data directory. {KEEP_THE_LIST}, and move the list there"
+        );
+        known.save(path).context(why).map(|()| true)?
+    } else {
+        *known == before || known.save_or_warn(path)
+    };
+    let renewed = drawn.filter(|_| is_saved).inspect(|token| sweep(dir, token));
+    Ok(Start { verdict, must_renew_later: verdict.counts() && renewed.is_none() })
+}
+
+fn warn_if_failed(drawn: Result<Token>) -> Option<Token> {
+    drawn.inspect_err(|error| warn!("{error:#}; the node will try again")).ok()
+}
+
+/// Has a directory that does not count do so, on an operator's word that the node's own is gone.
+pub fn accept(known: &mut KnownPeers, path: &Path, dir: &Path) -> Result<()> {
+    let token = draw(&known.disk, dir)?;
+    known.disk.name(Some(token.clone()));
+    known.disk.is_accepted = true;
+    known.save(path).map(|()| sweep(dir, &token))
+}
+
+/// Names a copy of the node's directory that an operator has put back on purpose. The caller saves the list.
+pub fn take_back(known: &mut KnownPeers, dir: &Path) -> Result<()> {
+    let verdict = judge(&known.disk.listed(), &examine(known, dir)?);
+    if matches!(verdict, Verdict::Older | Verdict::ListIsOlder) {
+        known.disk.name(Some(draw(&known.disk, dir)?));
+    }
+    Ok(())
+}
+
+/// Has the present directory count, and no other. It comes before anyone is told that the node is ready.
+///
+/// `saved` shows each change of `known` once there has been a try to write it.
+pub async fn note_caught_up(
+    dir: &Path,
+    known: &watch::Sender<KnownPeers>,
+    saved: &watch::Receiver<KnownPeers>,
+) -> Result<()> {
+    let before = known.borrow().clone();
+    // A directory that was accepted has its token already.
+    let was_blank = before.disk.is_blank;
+    let (has_moved, drawn) = on_disk(dir, move |dir| {
+        let has_moved = before.disk.names_another(&examine(&before, dir)?);
+        anyhow::Ok((has_moved, was_blank.then(|| draw(&before.disk, dir)).and_then(warn_if_failed)))
+    })
+    .await??;
+    known.send_modify(|it| {
+        if was_blank {
+            it.disk.name(drawn.clone());
+        }
+        (it.disk.is_accepted, it.disk.is_successor) = (false, false);
+    });
+    let is_saved = !saved.clone().wait_for(|it| !it.disk.has_to_catch_up()).await?.is_unsaved;
+    ensure!(is_saved || !has_moved, "{MUST_NOTE_DIRECTORY}, which it cannot write");
+    match drawn.filter(|_| is_saved) {
+        Some(token) => on_disk(dir, move |dir| sweep(dir, &token)).await?,
+        None if was_blank => {
+            _ = tokio::spawn(renew_later(dir.into(), known.clone(), saved.clone()))
+        }
+        None => {}
+    }
+    // A mark that stays only makes the next start blank too.
+    if let Err(error) = on_disk(dir, data_dir::unmark_blank).await? {
+        warn!("{error:#}");
+    }
+    Ok(())
+}
+
+/// Renews the token of a running node whose directory counts, once both places can be written.
+pub async fn renew_later(
+    dir: PathBuf,
+    known: watch::Sender<KnownPeers>,
+    mut saved: watch::Receiver<KnownPeers>,
+) -> Result<()> {
+    loop {
+        tokio::time::sleep(RENEW_AGAIN_AFTER).await;
+        let note = saved.wait_for(|it| !it.is_unsaved).await?.disk.clone();
+        let Ok(token) = on_disk(&dir, move |dir| draw(&note, dir)).await? else { continue };
+        known.send_modify(|it| it.disk.name(Some(token.clone())));
+        saved.wait_for(|it| it.disk.token.as_ref() == Some(&token) && !it.is_unsaved).await?;
+        return on_disk(&dir, move |dir| sweep(dir, &token)).await;
+    }
+}
+
+/// Keeps a slow disk off the loop's thread.
+async fn on_disk<T: Send + 'static>(
+    dir: &Path,
+    work: impl FnOnce(&Path) -> T + Send + 'static,
+) -> Result<T> {
+    let dir = dir.to_owned();
+    Ok(spawn_blocking(move || work(&dir)).await?)
+}
+
+#[cfg(test)]
+mod tests;

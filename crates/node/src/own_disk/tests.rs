@@ -1,0 +1,211 @@
+use super::*;
+use crate::known_peers::{introduce_founder, keep_saved};
+use crate::owner;
+use quorate_crypto::Hash;
+use quorate_protocol::checked;
+use quorate_protocol::fleet::LEVEL;
+use serde_json::{Value, json};
+use std::fs;
+use std::process::Command;
+
+/// A node's list, beside any number of data directories.
+struct Home(tempfile::TempDir);
+
+impl Home {
+    /// The node has been made with the directory `disk`, and has never started.
+    fn new() -> Self {
+        let home = Self(tempfile::tempdir().unwrap());
+        home.deploy_first_list();
+        data_dir::mark_new(&home.at("disk")).unwrap();
+        home
+    }
+
+    fn started() -> Self {
+        let home = Self::new();
+        assert_eq!(home.start("disk"), Verdict::First);
+        home
+    }
+
+    fn at(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn list(&self) -> PathBuf {
+        self.at("node.peers.json")
+    }
+
+    fn deploy_first_list(&self) {
+        introduce_founder(&self.at("node.toml"), Hash::ZERO, 3).unwrap();
+    }
+
+    fn known(&self) -> KnownPeers {
+        KnownPeers::load(&self.list(), Hash::ZERO, 3).unwrap()
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        let copied = Command::new("cp").arg("-a").args([self.at(from), self.at(to)]).status();
+        assert!(copied.unwrap().success());
+    }
+
+    /// It writes the list to `path`.
+    fn try_start(&self, dir: &str, known: &mut KnownPeers, path: &Path) -> Result<Start> {
+        let dir = self.at(dir);
+        owner::open(&dir, Hash::ZERO, 3)?;
+        let start = start(known, path, &dir, LEVEL)?;
+        let mark =
+            if start.verdict.counts() { data_dir::unmark_blank } else { data_dir::mark_opened };
+        mark(&dir).map(|()| start)
+    }
+
+    fn start(&self, dir: &str) -> Verdict {
+        self.try_start(dir, &mut self.known(), &self.list()).unwrap().verdict
+    }
+
+    fn verdict(&self, dir: &str) -> Verdict {
+        judge(&self.known().disk.listed(), &examine(&self.known(), &self.at(dir)).unwrap())
+    }
+
+    fn count_tokens(&self, dir: &str) -> usize {
+        data_dir::tokens(&self.at(dir)).unwrap().len()
+    }
+
+    /// Takes only the first `steps` of a renewal.
+    fn crash_in_renewal(&self, dir: &str, steps: usize) {
+        let (mut known, dir) = (self.known(), self.at(dir));
+        owner::open(&dir, Hash::ZERO, 3).unwrap();
+        let token = draw(&known.disk, &dir).unwrap();
+        known.disk.name(Some(token.clone()));
+        known.disk.has_started = true;
+        (steps > 1).then(|| known.save(&self.list()).unwrap());
+        (steps > 2).then(|| sweep(&dir, &token));
+    }
+
+    /// Puts these fields into the list.
+    fn edit_list(&self, fields: Value) {
+        let text = fs::read_to_string(self.list()).unwrap();
+        let mut list: serde_json::Map<_, _> = checked::open(&text).unwrap().value;
+        list.extend(fields.as_object().unwrap().clone());
+        fs::write(self.list(), checked::seal(&list)).unwrap();
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_renewal_leaves_the_disk_counting_and_its_original_not() {
+    for (first, second) in (1..=3).flat_map(|first| (1..=3).map(move |second| (first, second))) {
+        let home = Home::started();
+        home.crash_in_renewal("disk", first);
+        assert_eq!(home.verdict("disk"), Verdict::Own);
+        home.copy("disk", "copy");
+        home.crash_in_renewal("copy", second);
+        assert_eq!(home.start("copy"), Verdict::Own);
+        assert_eq!(home.count_tokens("copy"), 1);
+        assert_eq!(home.start("disk"), Verdict::Older);
+        assert_eq!(home.start("copy"), Verdict::Own, "a start on the original renewed the token");
+    }
+}
+
+#[test]
+fn a_first_start_that_is_cut_short_is_a_first_start_again() {
+    for steps in 1..=3 {
+        let home = Home::new();
+        home.copy("disk", "mount-point");
+        home.crash_in_renewal("disk", steps);
+        assert_eq!(home.start("disk"), Verdict::First);
+        assert_eq!(home.start("mount-point"), Verdict::Empty, "its mark lay under the disk");
+        assert_eq!(home.start("disk"), Verdict::Own);
+    }
+}
+
+#[test]
+fn a_start_is_the_first_only_if_the_list_and_the_directory_both_say_so() {
+    let home = Home::new();
+    assert_eq!(home.verdict("mount-point"), Verdict::Empty);
+    fs::remove_file(home.list()).unwrap();
+    assert_eq!(home.start("disk"), Verdict::Empty);
+
+    let home = Home::started();
+    home.deploy_first_list();
+    let refusal = home.try_start("disk", &mut home.known(), &home.list()).err().unwrap();
+    assert!(refusal.to_string().contains("has never run"), "{refusal}");
+}
+
+#[test]
+fn only_a_node_on_its_own_directory_starts_with_a_list_that_it_cannot_write() {
+    let home = Home::new();
+    let start = |dir| home.try_start(dir, &mut home.known(), &home.at("missing/list"));
+    assert!(start("disk").is_err(), "no list would last");
+    home.start("disk");
+    home.copy("disk", "copy");
+    assert!(start("disk").unwrap().must_renew_later);
+    assert_eq!(home.start("disk"), Verdict::Own);
+    assert!(start("mount-point").is_err() && start("copy").is_err());
+}
+
+#[tokio::test]
+async fn a_renewal_that_had_no_room_is_made_once_there_is() {
+    let home = Home::started();
+    home.copy("disk", "copy");
+    let (mut known, path) = (home.known(), home.at("full/node.peers.json"));
+    assert!(home.try_start("copy", &mut known, &path).unwrap().must_renew_later);
+    let known = watch::Sender::new(known);
+    let renewal = renew_later(home.at("copy"), known.clone(), keep_saved(path, known.subscribe()));
+    known.send_modify(|it| it.last_start += 1);
+    std::os::unix::fs::symlink(home.0.path(), home.at("full")).unwrap();
+    renewal.await.unwrap();
+    assert_eq!(["copy", "disk"].map(|it| home.verdict(it)), [Verdict::Own, Verdict::Older]);
+    assert_eq!(home.count_tokens("copy"), 1);
+}
+
+#[tokio::test]
+async fn a_directory_counts_once_the_node_has_caught_up_on_it_and_the_last_does_not() {
+    let home = Home::started();
+    assert_eq!(home.start("mount-point"), Verdict::Empty);
+    assert_eq!(home.verdict("disk"), Verdict::Own);
+    let known = watch::Sender::new(home.known());
+    let saved = keep_saved(home.list(), known.subscribe());
+    note_caught_up(&home.at("mount-point"), &known, &saved).await.unwrap();
+    assert_eq!(["mount-point", "disk"].map(|it| home.start(it)), [Verdict::Own, Verdict::Another]);
+}
+
+/// That release drew one id, which copies shared, and left a mark in the copy to which a node had moved.
+#[test]
+fn the_original_of_a_move_under_the_last_release_does_not_count() {
+    let home = Home::started();
+    let id = Token("00c0ffee00c0ffee".into());
+    data_dir::leave_token(&home.at("disk"), &id).unwrap();
+    sweep(&home.at("disk"), &id);
+    home.copy("disk", "copy");
+    fs::write(home.at("copy/moved-1-222"), "").unwrap();
+    home.edit_list(json!({ "own_directory": id, "births": ["111", "222"], "moves": 1 }));
+    // The second start finds the list that the first has written.
+    assert_eq!(["disk"; 2].map(|it| home.start(it)), [Verdict::Older; 2]);
+    assert_eq!(["copy"; 2].map(|it| home.start(it)), [Verdict::Own; 2]);
+    assert_eq!(home.start("disk"), Verdict::Older);
+    assert!(!home.at("copy/moved-1-222").exists());
+}
+
+#[test]
+fn a_list_that_names_no_directory_or_went_back_needs_a_word_that_holds_once() {
+    let home = Home::started();
+    home.copy("node.peers.json", "old-list");
+    home.start("disk");
+    for (name, verdict) in [
+        (None, Verdict::ListIsOlder),
+        (Some(Value::Null), Verdict::Unlisted),
+        (Some(FORGOTTEN.into()), Verdict::Unlisted),
+    ] {
+        home.copy("old-list", "node.peers.json");
+        name.into_iter().for_each(|it| home.edit_list(json!({ "own_directory": it })));
+        assert_eq!(["disk"; 2].map(|it| home.start(it)), [verdict; 2]);
+        data_dir::mark_trusted(&home.at("disk"), home.known().last_start).unwrap();
+        assert_eq!(["disk"; 2].map(|it| home.start(it)), [Verdict::Trusted, Verdict::Own]);
+    }
+}
+
+#[test]
+fn no_node_starts_on_data_from_before_a_later_release_ran_it() {
+    let home = Home::started();
+    home.edit_list(json!({ "data_format": LEVEL + 1 }));
+    let refusal = home.try_start("disk", &mut home.known(), &home.list()).err().unwrap();
+    assert!(refusal.to_string().contains("restore a backup"), "{refusal}");
+}
