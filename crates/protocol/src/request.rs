@@ -9,6 +9,7 @@ use crate::{
     Proposal, Reference, Report, ShardId, Signed, Subject, Vote,
 };
 use quorate_crypto::PublicKey;
+use quorate_planted::planted;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -135,7 +136,8 @@ impl Cursor {
     /// What the cursors of a generation count from. A lost generation may have had its number, and as many
     /// events. So each counts from a place of its own, which is low enough for every reader of JSON.
     pub fn origin(generation: Generation, tag: Tag) -> Self {
-        Self { generation, sequence: u64::from(tag) << 4 }
+        let sequence = if planted!("cursors-count-from-zero") { 0 } else { u64::from(tag) << 4 };
+        Self { generation, sequence }
     }
 }
 

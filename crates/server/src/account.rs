@@ -3,6 +3,7 @@
 use crate::meter::Connection;
 use crate::throttle::Work;
 use quorate_crypto::Hash;
+use quorate_planted::planted;
 use quorate_protocol::{Choice, Name, Refusal, Request, Unknown, Vote};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -339,7 +340,7 @@ impl Account {
         {
             *wait_ms = ALLOWED_WAIT_MS.min(*wait_ms);
         }
-        if is_allowed { Ok(()) } else { verdict }
+        if is_allowed && !planted!("quota-keeps-out-a-removal") { Ok(()) } else { verdict }
     }
 
     fn spend_shared(&self, quota: &Quota, request: &Request) -> Result<(), Refusal> {

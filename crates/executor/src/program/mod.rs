@@ -138,3 +138,23 @@ fn command(words: &[OsString]) -> Command {
     command.args(&words[1..]);
     command
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_client_core::Moment;
+
+    #[tokio::test]
+    async fn no_program_is_launched_on_a_permit_that_has_lapsed() {
+        let folder = tempfile::tempdir().unwrap();
+        let paid = folder.path().join("paid");
+        let (guard, _child) = Guard::start(Command::new("cat"), None).unwrap();
+        let program =
+            Program::start(vec!["touch".into(), paid.clone().into()], false, guard).unwrap();
+        let lapsed = Permit::since(Moment { wall_ms: 0, ..Moment::now() });
+        let id = "0".repeat(80).parse().unwrap();
+        let (_, answer) = program.give(vec![(id, "a line".into())], lapsed).remove(0).await;
+        assert!(matches!(answer, Answer::Unsent(line) if line == "a line"));
+        assert!(!paid.exists());
+    }
+}

@@ -6,6 +6,7 @@ use super::lists::Window;
 use super::lookup::Search;
 use super::references::{Referenced, Screened};
 use super::{Clocks, Lookup, Novelty, ProposalState, ShardState};
+use quorate_planted::planted;
 use quorate_protocol::fleet::SignedOrder;
 use quorate_protocol::reply::{Change, CommitteeView, Outcome};
 use quorate_protocol::{
@@ -265,7 +266,11 @@ impl ShardState {
     /// An overwritten tail may hold a request that is too late here, and a rollback would bring that back.
     fn gate_of_failure(&self, failure: &Failure) -> u64 {
         let is_late = matches!(failure, Failure::Refused(Refusal::TooLate { .. }));
-        if is_late { self.saved.ledger.mark_of_term() } else { 0 }
+        if is_late && !planted!("too-late-skips-the-gate") {
+            self.saved.ledger.mark_of_term()
+        } else {
+            0
+        }
     }
 
     /// The ledger position that the endings of these items wait for.
@@ -291,7 +296,7 @@ impl ShardState {
     pub(super) fn reveals(&self, committee: Option<Name>) -> u64 {
         let Some(name) = committee else { return self.saved.ledger.last_change() };
         let live = self.slot_of(name).map_or(0, |slot| self.committee(slot).live().ledger_position);
-        live.max(self.gate_of_reports(name))
+        if planted!("report-skips-the-gate") { live } else { live.max(self.gate_of_reports(name)) }
     }
 
     pub(super) fn committee_reply(&self, epoch: &Arc<Epoch>) -> Reply {
@@ -423,6 +428,9 @@ impl ShardState {
             self.check_signature(signed.endorsement(), &proposal.message())?;
             return Ok(Answering::NotYet);
         };
+        if planted!("retried-winner-is-stale") && matches!(refusal, Refusal::Stale { .. }) {
+            return Err(refusal);
+        }
         let refusal = || Gated::open(refusal.into());
         self.answer_proposal_item(request, proposal.next.committee(), proposal.id(), refusal)
     }

@@ -83,6 +83,21 @@ fn a_cut_off_shard_reports_no_rotation_until_it_is_back() {
 }
 
 #[test]
+fn a_cut_off_node_does_not_answer_from_its_own_old_ledger() {
+    let (mut script, shard, others) = fifteen();
+    script.world.sleep(1000);
+    script.world.isolate(&others[..1]);
+    script.rotate(shard[0]);
+    let list = Request::Committees { key: None, after: None, limit: 9 };
+    for request in [script.reading(), list] {
+        let answer = script.world.call(others[0], request);
+        assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
+    }
+    script.world.cuts.clear();
+    assert_eq!(script.read(others[0]).0, 2);
+}
+
+#[test]
 fn a_whole_shard_rolled_back_adopts_the_epoch_that_it_lost() {
     let (mut script, shard, _) = fifteen();
     let backups: Vec<_> =

@@ -66,12 +66,7 @@ impl Search<'_> {
     fn find(&self, tag: Tag) -> Option<usize> {
         let Bookmark { generation, term, time_ms, .. } = *self.bookmark;
         self.state.lineage().rposition(|row| match tag {
-            Tag::UNSTATED => {
-                row.number == generation
-                    && (row.first_ms <= time_ms
-                        || term == 0
-                        || planted!("cursor-of-a-repeated-generation"))
-            }
+            Tag::UNSTATED => row.number == generation && (row.first_ms <= time_ms || term == 0),
             tag => row.tag == tag,
         })
     }
