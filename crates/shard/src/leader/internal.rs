@@ -35,6 +35,8 @@ pub(super) struct InternalCommands {
     logged_at: Index,
     /// By the monotonic clock.
     next_mark_at: u64,
+    /// When the outcomes that lack a record in the ledger are due for one, by the same clock.
+    record_outcomes_at: Option<u64>,
     behind_since: Option<u64>,
     /// It reads the shard's own ledger, since the fleet committee's may be unreadable for long.
     lock_clock: ServiceClock,
@@ -81,6 +83,7 @@ impl InternalCommands {
                 .min(LONGEST_LEASE_MS);
             commands.push(Command::Mark { lease_ms });
         }
+        commands.extend(self.wants_record(cx, shard, gate).then_some(Command::RecordOutcomes));
         let begins_hold = cx.is_restored && state.lacks_hold();
         commands.extend(begins_hold.then_some(Command::Hold { closed_by_ms: None }));
         if cx.has_closed_proving && (begins_hold || state.awaits_closing()) {
@@ -124,6 +127,7 @@ impl InternalCommands {
         has_mark: bool,
     ) {
         self.logged_at = index;
+        self.record_outcomes_at.take_if(|at| *at <= cx.clock());
         self.vouched = self.receipt(cx, shard).map_or(self.vouched, |it| it.version);
         self.lock_clock.logged(cx, shard);
         if self.lived.take_if(|(_, since)| cx.has_read_since(fleet_shard(cx), *since)).is_some() {
@@ -172,7 +176,7 @@ impl InternalCommands {
         let steps = [&self.lock_clock, &self.age_clock].map(ServiceClock::next_deadline);
         let due =
             expiry.map(|span| cx.clock() + span).into_iter().chain(steps.into_iter().flatten());
-        let due = due.chain([self.mark_at(shard, gate)]);
+        let due = due.chain([self.mark_at(shard, gate)]).chain(self.record_outcomes_at);
         due.filter(|at| *at > cx.clock()).min().unwrap_or(u64::MAX)
     }
 
@@ -181,6 +185,17 @@ impl InternalCommands {
         let (ledger, length) = (shard.state.ledger(), shard.state.ledger().head().length);
         let is_wanted = ledger.owes_mark() || gate.waits_for() > length;
         if is_wanted && gate.witnessed().length >= length { self.next_mark_at } else { u64::MAX }
+    }
+
+    /// One record of outcomes at a time is on its way, so a fleet that is out of reach is not owed many.
+    /// The wait under earlier leaders counts, or a shard that often changes its leader would record nothing.
+    fn wants_record(&mut self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> bool {
+        self.record_outcomes_at = shard.state.unrecorded_for_ms().map(|waited_ms| {
+            let left_ms = cx.settings.record_outcomes_ms.saturating_sub(waited_ms);
+            self.record_outcomes_at.unwrap_or(cx.clock() + left_ms)
+        });
+        self.record_outcomes_at.is_some_and(|at| at <= cx.clock())
+            && !shard.state.ledger().records_outcomes_after(gate.witnessed().length)
     }
 
     /// A leader that lacks the history cannot give old outcomes, so they grow no older meanwhile.

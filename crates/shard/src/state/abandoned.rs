@@ -4,8 +4,15 @@
 //! ended their epoch, given its number to other members, or approved what expired here. An archive cannot
 //! be cut at its new end, so the state notes a [`Cut`], and every reader passes over what that hides.
 //!
-//! A log whose marked ledger is on record mostly just lags, and then keeps all its outcomes. But approvals
-//! leave no record, so it too may have run on past the place where the fleet ended its generation.
+//! The ledger gets the [hashes of the outcomes](recording) as time passes, and the log keeps just what
+//! those [prove](proof). Outcomes from before level 8 have no such record, and go by [counts].
+
+mod counts;
+mod proof;
+mod recording;
+
+pub use proof::Evidence;
+pub(super) use recording::Recording;
 
 use super::stored::Row;
 use super::{
@@ -13,17 +20,18 @@ use super::{
     VisitRecord,
 };
 use bytes::Bytes;
+use quorate_planted::planted;
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::proof::Receipt;
 use quorate_protocol::stored::Unreadable;
-use quorate_protocol::stream::{OutcomesHash, Tag};
+use quorate_protocol::stream::Tag;
 use quorate_protocol::{Birth, EpochNumber, Failure, Generation, Id, Link, Name};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
-use std::convert::Infallible;
 use std::sync::Arc;
 
-/// If the fork lies more generations back, a committee that rotated after it loses all its decisions.
+/// Only the rule by [counts] reads these. If the fork lies more generations back, a committee that rotated
+/// after it loses all its decisions from before level 8.
 const MAX_ENDS: usize = 64;
 
 /// Where a log's timeline and the fleet's part. Version 7 stores it as it is.
@@ -73,65 +81,29 @@ impl Cuts {
 }
 
 impl ShardState {
-    /// Compares the log with the fleet's ledger, which has these `landmarks`. None leaves just what is archived.
-    /// An operator has said that they differ if it `is_given_up`. `stored_hash` gives [`Self::stored_hash`].
-    pub fn parting<E>(
+    /// Compares the log with the fleet's ledger. None leaves just what is archived. An operator has said
+    /// that they differ if it `is_given_up`.
+    pub fn parting<V: Evidence>(
         &self,
-        landmarks: &[&Record],
+        evidence: &V,
         is_given_up: bool,
-        is_on_record: impl Fn(Head) -> Result<bool, E>,
-        stored_hash: impl Fn(OutcomeNumber) -> Result<Option<OutcomesHash>, E>,
-    ) -> Result<Option<Parting>, E> {
-        if is_on_record(self.saved.ledger.witnessed())? {
-            // Every ordinary salvage comes here, and none may wait for a damaged archive.
-            let hash = |number| stored_hash(number).unwrap_or(None);
-            return Ok(self.parting_on_record(landmarks, is_given_up, hash));
+    ) -> Result<Option<Parting>, V::Error> {
+        if !self.saved.has_v8_entry || planted!("timelines-believe-counts") {
+            return self.parting_by_counts(evidence, is_given_up);
         }
-        let Some(fork) = self.last_in_common(landmarks) else {
-            return Ok(Some(Parting { common: 0, shares_epochs: false, shares_ledger: false }));
+        let unrecordable = self.saved.v8.recording.before_level_8;
+        let proved = match self.parting_by_proof(evidence, is_given_up)? {
+            Some(proved) if proved.common < unrecordable => proved,
+            proved => return Ok(proved),
         };
-        let end = self.saved.v7.abandoned.ends.iter().find(|(of, _)| *of == fork.tag);
-        let ends_on_record = end.map(|(_, head)| is_on_record(*head)).transpose()?;
-        let ran_on = fork.is_present || ends_on_record == Some(false);
-        let rungs = fork.theirs.iter().flat_map(|it| &it.rungs).filter(|it| it.0 <= fork.outcomes);
-        let (proved, differs) = self.highest_shared(rungs.copied(), stored_hash)?;
-        let believed = match fork.theirs {
-            // The witnesses may only have gone back, and then nothing contradicts the log.
-            None if fork.is_present && !fork.is_followed_there && !is_given_up => return Ok(None),
-            // Nothing says where within that generation they part.
-            None if ran_on => fork.inherited,
-            // Both ran on, as after machines have resumed with their memory.
-            Some(theirs) if differs || ran_on && theirs.outcomes > fork.outcomes => fork.inherited,
-            _ => fork.by_count,
+        let archived = Parting {
+            common: self.ended.archived(),
+            shares_epochs: proved.shares_ledger,
+            ..proved
         };
-        let common = believed.max(proved.unwrap_or(0));
-        let shares_epochs = ends_on_record == Some(true) || proved == Some(common);
-        Ok(Some(Parting { common, shares_epochs, shares_ledger: false }))
-    }
-
-    /// The election has left only committed entries, so no later term of their generation has others.
-    fn parting_on_record(
-        &self,
-        landmarks: &[&Record],
-        is_given_up: bool,
-        stored_hash: impl Fn(OutcomeNumber) -> Option<OutcomesHash>,
-    ) -> Option<Parting> {
-        // An older log may have a tail with no claims, and a successor with no birth.
-        let fork = self.last_in_common(landmarks).filter(|_| self.saved.has_v6_entry)?;
-        let common = match fork.theirs {
-            Some(theirs) => {
-                let rungs = theirs.rungs.iter().copied().filter(|it| it.0 <= fork.outcomes);
-                let Ok((proved, differs)) =
-                    self.highest_shared::<Infallible>(rungs, |it| Ok(stored_hash(it)));
-                match differs {
-                    true => fork.inherited.max(proved.unwrap_or(0)),
-                    false => fork.outcomes.min(theirs.outcomes),
-                }
-            }
-            None if fork.is_followed_there || is_given_up => return None,
-            None => fork.outcomes,
-        };
-        Some(Parting { common, shares_epochs: true, shares_ledger: true })
+        let counted = self.parting_by_counts(evidence, is_given_up)?.unwrap_or(archived);
+        let counted = Parting { common: counted.common.min(unrecordable), ..counted };
+        Ok(Some(if counted.common > proved.common { counted } else { proved }))
     }
 
     /// Whether a salvage would drop any outcome up to this one, since it is not archived.
@@ -146,6 +118,8 @@ impl ShardState {
             ends.push_back((end.tag, self.saved.ledger.witnessed()));
             ends.drain(..ends.len().saturating_sub(MAX_ENDS));
             self.saved.ledger.append(Record::EndOfGeneration(end));
+        } else {
+            self.record_salvaged_outcomes();
         }
     }
 

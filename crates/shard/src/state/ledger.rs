@@ -102,6 +102,11 @@ impl Ledger {
         self.records_after(length).any(|record| matches!(record, Record::Witnesses(_)))
     }
 
+    /// Whether a record of outcomes lies past `length`.
+    pub fn records_outcomes_after(&self, length: u64) -> bool {
+        self.records_after(length).any(|record| matches!(record, Record::Outcomes(_)))
+    }
+
     pub(super) fn links(&self) -> impl Iterator<Item = &Arc<Link>> {
         self.tail.iter().filter_map(
             |(_, record)| if let Record::Link(link) = record { Some(link) } else { None },
@@ -202,12 +207,13 @@ impl Ledger {
         self.marks_mut().first_of_term.unwrap_or_else(|| self.owe_mark())
     }
 
-    /// A position that reveals every record but the marks.
+    /// A position that reveals every record but the marks and the hashes, which no answer shows.
     pub(super) fn last_change(&self) -> u64 {
+        use Record::{Mark, Outcomes, Ticks};
         let last = self
             .tail
             .iter()
-            .rfind(|(_, record)| !matches!(record, Record::Mark(_) | Record::Ticks(_)));
+            .rfind(|(_, record)| !matches!(record, Mark(_) | Ticks(_) | Outcomes(_)));
         last.map_or(0, |(head, _)| head.length)
     }
 

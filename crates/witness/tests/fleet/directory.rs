@@ -25,6 +25,10 @@ fn grow(world: &mut World, records: usize) {
             let hold = Hold { committee, epoch: 1, subject: stolen, cause: Cause::Removal };
             world.append(0, Record::Hold(hold.into()));
         }
+        if world.rng.random_bool(0.4) {
+            let rung = (world.shards[0].head().length, world.rng.random());
+            world.append(0, Record::Outcomes([rung].into()));
+        }
         world.run(5);
         while world.rng.random_bool(0.5) {
             world.append(0, Record::Ticks(1));
@@ -41,7 +45,7 @@ fn check(world: &World, node: NodeId) {
         Record::Link(link) => Some((link.epoch().committee(), link.epoch().number())),
         _ => None,
     }));
-    let (mut reports, mut holds) = (Vec::new(), Vec::new());
+    let (mut reports, mut holds, mut outcomes) = (Vec::new(), Vec::new(), Vec::new());
     for record in world.shards[0].records() {
         head = head.after(record);
         match record {
@@ -51,9 +55,12 @@ fn check(world: &World, node: NodeId) {
             Record::Generation(next) => generation = *next,
             Record::Report(filing) => reports.push(*filing.clone()),
             Record::Hold(hold) => holds.push(**hold),
+            Record::Outcomes(rungs) => outcomes.push((head.length, rungs.clone())),
             _ => {}
         }
         let view = world.witness(node).view(0, head).unwrap().expect("the prefix is held");
+        let numbers = view.outcome_records(Default::default()).unwrap();
+        assert_eq!(Vec::from_iter(numbers.map(|it| view.outcome_record(it).unwrap())), outcomes);
         let rest = world.witness(node).accepted(0).records(head.length, usize::MAX).unwrap();
         assert_eq!(rest.iter().fold(head, Head::after), world.shards[0].head());
         if head.length % 17 != 1 && head != world.shards[0].head() {

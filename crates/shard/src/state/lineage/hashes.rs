@@ -7,6 +7,8 @@ use crate::state::decision::Decision;
 use crate::state::slab::Place;
 use crate::state::{OutcomeNumber, ShardState};
 use quorate_crypto::Hash;
+use quorate_planted::planted;
+pub(in crate::state) use quorate_protocol::ledger::Rung;
 use quorate_protocol::stream::{Ladder, OutcomesHash};
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +19,6 @@ pub(in crate::state) struct Hashes {
     after: Option<OutcomeNumber>,
     pub(super) ladder: Ladder,
 }
-
-pub(in crate::state) type Rung = (OutcomeNumber, OutcomesHash);
 
 /// How far a reader's outcomes are the shard's.
 pub(in crate::state) struct Agreement {
@@ -33,12 +33,17 @@ pub(in crate::state) struct Agreement {
 impl ShardState {
     /// Gives the next number to the decision at `place`.
     pub(in crate::state) fn number_outcome(&mut self, place: Place) {
-        let (decision, hashes) = (&self.decisions[place], &mut self.saved.v7.hashes);
+        let decision = &self.decisions[place];
+        let captured = self.epoch(decision.slot, decision.epoch);
+        let captured = captured
+            .filter(|_| self.saved.has_v8_entry && !planted!("timelines-hash-no-epoch"))
+            .map(|it| it.hash());
+        let hashes = &mut self.saved.v7.hashes;
         let before = self.saved.has_v7_entry.then(|| hashes.ladder.top());
         self.ended.push(decision, before);
         if let Some(before) = before {
             hashes.after.get_or_insert(self.ended.last() - 1);
-            hashes.ladder.climb(self.ended.last(), extended(before, decision));
+            hashes.ladder.climb(self.ended.last(), extended(before, decision, captured));
         }
     }
 
@@ -57,7 +62,7 @@ impl ShardState {
     }
 
     /// The rungs up to `last`, which is still in memory, and the highest first.
-    pub(super) fn rungs_through(&self, last: OutcomeNumber) -> Box<[Rung]> {
+    pub(in crate::state) fn rungs_through(&self, last: OutcomeNumber) -> Box<[Rung]> {
         let hashes = &self.saved.v7.hashes;
         let top = self.hash_through(last).filter(|_| hashes.after.is_some_and(|it| it < last));
         let lower = hashes.ladder.rungs().into_iter().filter(|it| it.0 < last);
@@ -65,7 +70,7 @@ impl ShardState {
     }
 
     /// Whether it has had a hash of just the outcomes that another log may have up to `number`.
-    pub(super) fn has_hashed(&self, number: OutcomeNumber) -> bool {
+    pub(in crate::state) fn has_hashed(&self, number: OutcomeNumber) -> bool {
         self.saved.v7.hashes.after.is_some_and(|it| it < number)
             && self.saved.recovery.continuity.hole_after(number - 1).is_none()
     }
@@ -112,8 +117,15 @@ impl ShardState {
 }
 
 /// The votes are left out, since a reader that has had a decision's outcome needs it no second time.
-fn extended(before: OutcomesHash, decision: &Decision) -> OutcomesHash {
-    let mut bytes = [&before[..], &decision.id.0, &decision.slot.0.to_le_bytes()].concat();
+///
+/// From level 8 it covers the start of the `captured` epoch's hash, since two timelines can approve one
+/// request under rival epochs. All of it fits one block of the hash function.
+fn extended(before: OutcomesHash, decision: &Decision, captured: Option<Hash>) -> OutcomesHash {
+    let mut bytes = Vec::with_capacity(64);
+    for part in [&before[..], &decision.id.0, &decision.slot.0.to_le_bytes()] {
+        bytes.extend_from_slice(part);
+    }
     quorate_protocol::stored::V2::encode(&decision.outcome, &mut bytes);
+    bytes.extend(captured.iter().flat_map(|it| &it.0[..4]));
     *Hash::of(&bytes).0.first_chunk().expect("a hash is longer")
 }

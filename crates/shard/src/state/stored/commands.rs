@@ -84,4 +84,5 @@ enum Command {
     Wiped,
     /// Since version 8.
     RecordHolds,
+    RecordOutcomes,
 }

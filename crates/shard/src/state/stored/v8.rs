@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(in crate::state) struct Added {
     pub holds: crate::state::reports::Holds,
+    pub recording: crate::state::abandoned::Recording,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {

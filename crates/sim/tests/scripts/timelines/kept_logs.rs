@@ -28,6 +28,14 @@ struct Fork {
     moved: Option<Side>,
     /// Further approvals, and then restarts: before the fork, in the kept timeline and in the abandoned one.
     more: [(u32, u32); 3],
+    /// Approvals in the kept timeline before it first rotates.
+    early: u32,
+    /// The kept timeline changes its leader first of all.
+    changes_leader: bool,
+    /// From the last common approval to the fork.
+    pause_ms: u64,
+    /// The longest that an outcome waits for its record, unless that is the usual minute.
+    record_outcomes_ms: Option<u64>,
 }
 
 const PLAIN: Fork = Fork {
@@ -37,6 +45,10 @@ const PLAIN: Fork = Fork {
     resumes: false,
     moved: None,
     more: [(0, 0); 3],
+    early: 0,
+    changes_leader: false,
+    pause_ms: 5000,
+    record_outcomes_ms: None,
 };
 
 impl Script {
@@ -66,7 +78,7 @@ impl Script {
         }
     }
 
-    fn go_on(&mut self, (approvals, restarts): (u32, u32)) -> Vec<Item> {
+    pub(super) fn go_on(&mut self, (approvals, restarts): (u32, u32)) -> Vec<Item> {
         let items = Vec::from_iter((0..approvals).map(|_| self.approved(0)));
         for _ in 0..restarts {
             self.restart(&self.others(&[]));
@@ -75,11 +87,11 @@ impl Script {
         items
     }
 
-    fn snapshots(&self) -> Vec<Snapshot> {
+    pub(super) fn snapshots(&self) -> Vec<Snapshot> {
         self.world.ids().map(|id| self.world.snapshot(id)).collect()
     }
 
-    fn resume_all(&mut self, snapshots: &[Snapshot]) {
+    pub(super) fn resume_all(&mut self, snapshots: &[Snapshot]) {
         (0..).zip(snapshots).for_each(|(id, it)| self.world.restore(id, it));
         self.world.drop_frames();
     }
@@ -100,6 +112,7 @@ impl Fork {
     fn settle(self) -> (Script, Vec<Item>) {
         let mut scenario = Scenario::calm(5, 3, 1);
         scenario.tuning.checkpoint_ms = self.checkpoint_ms;
+        self.record_outcomes_ms.into_iter().for_each(|it| scenario.tuning.record_outcomes_ms = it);
         if self.moved.is_some() {
             (scenario.has_one_zone, scenario.tuning.heal_after_ms) = (true, 3000);
         }
@@ -110,7 +123,7 @@ impl Fork {
         let mut past = script.go_on(self.more[0]);
         let (common, undecided) =
             (script.ended(0, "common", Choice::Approve), script.open(0, 600_000));
-        script.world.sleep(5000);
+        script.world.sleep(self.pause_ms);
         let memories = self.resumes.then(|| script.snapshots());
         let (first, first_epoch) = (script.back_up(&all), script.epoch.clone());
 
@@ -127,7 +140,13 @@ impl Fork {
                 script.epoch = first_epoch.clone();
             }
             if side == Side::Kept {
+                if self.changes_leader {
+                    let leader = script.replicas(0)[0];
+                    script.world.machine(leader).paused_until = script.world.now() + 1500;
+                    script.world.sleep(1500);
+                }
                 assert_eq!(script.send(0, undecided.vote(Choice::Approve)), Ok(Outcome::Approved));
+                script.go_on((self.early, 0));
                 script.rotate_apart(0, 1);
                 script.go_on(self.more[1]);
                 kept_epoch = Some(script.epoch.clone());
@@ -224,9 +243,36 @@ fn random_forks_keep_their_past_and_nothing_else() {
             resumes: rng.random_bool(0.3),
             moved: pick(rng, &sides).filter(|_| rng.random()),
             more: [(); 3].map(|()| (pick(rng, &[0, 3, 11, 40]), pick(rng, &[0, 0, 1, 2]))),
+            changes_leader: rng.random_bool(0.3),
+            ..PLAIN
         };
-        if fork.resumes { drop(fork.settle()) } else { fork.assert_keeps_the_past() }
+        // The record of a late rotation lies past the fork, so the past needs one by the clock.
+        let late = Fork { early: pick(rng, &[0, 30]), record_outcomes_ms: Some(1000), ..fork };
+        pick(rng, &[fork, late]).assert_keeps_the_past()
     });
+}
+
+#[test]
+fn a_late_rotation_costs_nothing_that_was_a_minute_old_at_the_fork() {
+    for (resumes, early) in [(false, 10), (false, 300), (true, 10), (true, 300)] {
+        let (more, pause_ms) = ([(99, 0), (0, 0), (0, 0)], 61_000);
+        Fork { original: Some(Side::Kept), resumes, more, early, pause_ms, ..PLAIN }
+            .assert_keeps_the_past();
+    }
+}
+
+/// By the counts, the later term could have overwritten all that the abandoned logs had not archived.
+#[test]
+fn a_change_of_leader_just_after_the_copy_costs_nothing_from_before_it() {
+    Fork {
+        original: Some(Side::Kept),
+        checkpoint_ms: 3_600_000,
+        abandoned_rotations: 2,
+        more: [(3, 1), (40, 2), (40, 1)],
+        changes_leader: true,
+        ..PLAIN
+    }
+    .assert_keeps_the_past();
 }
 
 /// The live timeline has moved a replica to a node on which the abandoned one had rebuilt the shard.
@@ -291,12 +337,11 @@ fn so_it_does_if_the_machines_resumed_with_their_memory() {
     .assert_keeps_the_past();
 }
 
-/// Nothing of the abandoned time stands, but no record says where that began.
+/// The hashes that came with its rotation say where the abandoned time began.
 #[test]
-#[should_panic(expected = "open bug M13")]
 fn so_it_does_if_the_kept_timeline_has_not_restarted_since_they_resumed() {
     let (mut script, past) = Fork { original: Some(Side::Kept), resumes: true, ..PLAIN }.settle();
-    assert_eq!(script.outcome(0, &past[0]), Ok(Outcome::Approved), "open bug M13");
+    assert_eq!(script.outcome(0, &past[0]), Ok(Outcome::Approved));
 }
 
 /// Both timelines have used one term, and the abandoned logs are longer or shorter.
@@ -416,9 +461,8 @@ fn a_quiet_abandoned_time_is_cut_off_with_no_operator_and_all_before_it_stays() 
 }
 
 #[test]
-#[should_panic(expected = "open bug M13")]
 fn nor_does_one_if_that_time_then_restarted_and_the_kept_one_resumed() {
-    assert_ne!(outcome_of_a_quiet_abandoned_time(true), Ok(Outcome::Approved), "open bug M13");
+    assert_ne!(outcome_of_a_quiet_abandoned_time(true), Ok(Outcome::Approved));
 }
 
 #[test]

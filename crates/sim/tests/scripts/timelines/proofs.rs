@@ -1,0 +1,303 @@
+//! The hashes of a shard's outcomes in its ledger: when they are recorded, and what a salvage makes of them.
+
+use crate::items::Item;
+use crate::script::Script;
+use quorate_core::timeline;
+use quorate_protocol::fleet::{LEVEL, OLDEST_LEVEL, Order};
+use quorate_protocol::ledger::Record;
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::*;
+use quorate_sim::Scenario;
+use quorate_store::SimImage;
+use std::sync::Arc;
+
+const MINUTE_MS: u64 = 60_000;
+const NEVER_MS: u64 = 3_600_000;
+
+/// Seven nodes, and those of them that hold the one shard. The last value is a node that does not.
+fn fleet(checkpoint_ms: u64) -> (Script, Vec<NodeId>, NodeId) {
+    let mut scenario = Scenario::calm(7, 3, 1);
+    (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (checkpoint_ms, NEVER_MS);
+    let mut script = Script::new(scenario);
+    let shard = script.replicas(0);
+    let witness = script.others(&shard)[0];
+    (script, shard, witness)
+}
+
+impl Script {
+    /// The highest outcome of each record of outcomes that this node has.
+    fn recorded(&self, node: NodeId) -> Vec<u64> {
+        let ledger = self.world.core(node).unwrap().witness().accepted(0);
+        let top = |record| match record {
+            Record::Outcomes(rungs) => Some(rungs[0].0),
+            _ => None,
+        };
+        ledger.records(0, usize::MAX).unwrap().into_iter().filter_map(top).collect()
+    }
+
+    /// Has the witnesses store a record that says nothing of any outcome.
+    fn found_another(&mut self, node: NodeId) {
+        let (_, founding) = self.founding("another");
+        self.insist(node, founding).unwrap();
+    }
+
+    /// Restarts the fleet, with these disks of another timeline in place and given up.
+    fn meet(&mut self, abandoned: &[(NodeId, SimImage)], drops_logs: bool) {
+        let all = self.others(&[]);
+        self.cut_power(&all);
+        self.world.drop_frames();
+        for (id, image) in abandoned {
+            let disk = self.world.machine(*id).disk.clone();
+            if drops_logs {
+                disk.wipe();
+            } else {
+                disk.restore(image);
+                timeline::give_up(Arc::new(disk), &[0], 1).unwrap();
+            }
+        }
+        self.start(&all);
+    }
+
+    fn wipe_and_start(&mut self, nodes: &[NodeId]) {
+        self.cut_power(nodes);
+        nodes.iter().for_each(|id| self.world.machine(*id).disk.wipe());
+        self.start(nodes);
+    }
+
+    /// Puts back the logs alone, so that no witness has anything to stop these nodes for.
+    fn put_back_logs(&mut self, disks: &[(NodeId, SimImage)]) {
+        let nodes = Vec::from_iter(disks.iter().map(|(id, _)| *id));
+        self.cut_power(&nodes);
+        self.world.drop_frames();
+        for (id, image) in disks {
+            let disk = self.world.machine(*id).disk.clone();
+            disk.restore(image);
+            let ledgers = disk.files().into_iter().filter(|it| it.0.starts_with("witness/"));
+            ledgers.for_each(|(path, _)| quorate_store::Disk::remove(&disk, &path).unwrap());
+        }
+        self.start(&nodes);
+    }
+
+    fn assert_approved(&mut self, node: NodeId, items: &[Item]) {
+        items.iter().for_each(|it| assert_eq!(self.certify(node, it), Ok(Outcome::Approved)));
+    }
+}
+
+#[test]
+fn a_busy_shard_adds_one_record_a_minute_and_an_idle_one_none() {
+    let (mut script, _, witness) = fleet(30_000);
+    script.world.sleep(3 * MINUTE_MS);
+    assert_eq!(script.recorded(witness), [0; 0]);
+    for _ in 0..25 {
+        script.approved(witness);
+        script.world.sleep(7000);
+    }
+    script.world.sleep(MINUTE_MS);
+    assert_eq!(script.recorded(witness), [9, 18, 25]);
+    script.world.sleep(5 * MINUTE_MS);
+    assert_eq!(script.recorded(witness).len(), 3);
+}
+
+#[test]
+fn a_shard_that_keeps_changing_its_leader_records_its_outcomes_too() {
+    let (mut script, _, witness) = fleet(30_000);
+    for _ in 0..5 {
+        script.approved(witness);
+        let leader = script.replicas(witness)[0];
+        script.restart(&[leader]);
+        script.world.sleep(20_000);
+    }
+    assert!(!script.recorded(witness).is_empty());
+}
+
+#[test]
+fn nothing_waits_for_a_record_and_a_fleet_that_is_out_of_reach_is_owed_only_one() {
+    let (mut script, shard, witness) = fleet(30_000);
+    let others = script.others(&shard);
+    script.approved(shard[0]);
+    script.cut_power(&others);
+    for _ in 0..4 {
+        script.world.sleep(MINUTE_MS);
+        script.approved(shard[0]);
+    }
+    let topic = Topic::Inbox { key: quorate_sim::operator(1).1.key, shard: 0 };
+    let inbox = script.world.call(shard[0], Request::Pending { topic, after: None, limit: 1 });
+    assert!(inbox.is_ok(), "{inbox:?}");
+    assert_eq!(script.recorded(shard[0]), [1]);
+    script.start(&others);
+    script.world.sleep(MINUTE_MS + 10_000);
+    assert_eq!(script.recorded(witness), [1, 5]);
+}
+
+#[test]
+fn the_first_record_follows_the_upgrade_and_proves_all_before_it() {
+    let scenario = Scenario { first_level: OLDEST_LEVEL, ..Scenario::calm(5, 3, 1) };
+    let mut script = Script::new(scenario);
+    let (all, shard) = (script.others(&[]), script.replicas(0));
+    let witness = script.others(&shard)[0];
+    let past = script.go_on((3, 0));
+    script.rotate_apart(0, 1);
+    script.world.sleep(2 * MINUTE_MS);
+    assert_eq!(script.recorded(witness), [0; 0], "release 0.9.0 could not read one");
+    for &id in &all {
+        script.world.machine(id).has_next_release = true;
+        script.restart(&[id]);
+        script.world.sleep(5000);
+    }
+    script.order(0, Order::RaiseLevel { level: LEVEL.into() }).unwrap();
+    script.world.sleep(MINUTE_MS + 5000);
+    assert_eq!(script.recorded(witness), [3]);
+
+    let (memories, first_epoch) = (script.snapshots(), script.epoch.clone());
+    let abandoned = script.approved(0);
+    script.rotate_apart(0, 2);
+    let disks = script.back_up(&shard);
+    script.resume_all(&memories);
+    script.epoch = first_epoch;
+    script.found_another(0);
+    script.meet(&disks, false);
+    assert_eq!(script.outcome(witness, &abandoned), Err(Refusal::Interrupted));
+    script.assert_approved(witness, &past);
+}
+
+/// Without the record, the nodes could not tell this from a power cut.
+#[test]
+fn a_shard_that_goes_back_by_a_minute_of_approvals_knows_of_its_loss_and_keeps_all_that_it_has() {
+    let (mut script, shard, witness) = fleet(NEVER_MS);
+    let kept = script.go_on((20, 0));
+    script.world.sleep(2000);
+    let old = script.back_up(&shard);
+    let lost = script.go_on((20, 0));
+    script.world.sleep(MINUTE_MS);
+    // The second time, the generation of those disks has ended in a salvage.
+    for _ in 0..2 {
+        script.put_back_logs(&old);
+        script.assert_approved(witness, &kept);
+        assert_eq!(script.outcome(witness, &lost[0]), Err(Refusal::Interrupted));
+        assert!(script.gaps(witness).iter().any(|it| it.cause == GapCause::Loss));
+        script.world.sleep(5000);
+    }
+}
+
+/// The generation that follows began with empty logs, so no record says where the last one had ended.
+#[test]
+fn a_log_whose_generation_has_ended_with_no_record_keeps_what_the_hashes_prove_and_no_more() {
+    for checkpoint_ms in [1000, NEVER_MS] {
+        let (mut script, shard, witness) = fleet(checkpoint_ms);
+        let past = script.go_on((20, 0));
+        script.world.sleep(MINUTE_MS + 1000);
+        let first = script.back_up(&script.others(&[]));
+        let abandoned = script.go_on((3, 0));
+        script.world.sleep(5000);
+        let disks = script.back_up(&shard);
+        script.world.drop_frames();
+        script.restore(&first);
+        script.wipe_and_start(&shard);
+        script.rotate_apart(witness, 1);
+        script.world.sleep(5000);
+        script.put_back_logs(&disks);
+        script.assert_approved(witness, &past);
+        for item in &abandoned {
+            assert_eq!(script.outcome(witness, item), Err(Refusal::Interrupted));
+        }
+    }
+}
+
+/// Its log has the birth of a generation that no witness keeps.
+#[test]
+fn so_does_a_log_that_has_not_marked_its_own_generation_as_witnessed() {
+    let (mut script, shard, witness) = fleet(NEVER_MS);
+    let all = script.others(&[]);
+    let past = script.go_on((20, 0));
+    script.world.sleep(MINUTE_MS + 1000);
+    let first = script.back_up(&all);
+    script.cut_power(&shard);
+    shard.iter().for_each(|id| script.world.start(*id));
+    let births = |script: &Script, id| {
+        let core = script.world.core(id);
+        core.map_or(0, |it| it.witness().accepted(0).births().len())
+    };
+    let before = births(&script, witness);
+    while shard.iter().all(|id| births(&script, *id) <= before) {
+        script.world.sleep(1);
+    }
+    let disks = script.back_up(&shard);
+    script.world.drop_frames();
+    script.restore(&first);
+    script.wipe_and_start(&shard);
+    script.rotate_apart(witness, 1);
+    script.put_back_logs(&disks);
+    script.assert_approved(witness, &past);
+}
+
+/// The archive names an epoch by its number, so the abandoned approval would be read under the kept rival.
+#[test]
+fn a_request_that_both_timelines_approve_under_rival_epochs_is_not_from_before_the_fork() {
+    let mut scenario = Scenario::calm(7, 3, 1);
+    (scenario.tuning.checkpoint_ms, scenario.tuning.record_outcomes_ms) = (1000, 1000);
+    let mut script = Script::new(scenario);
+    let shard = script.replicas(0);
+    let witness = script.others(&shard)[0];
+    let common = script.approved(witness);
+    let both = script.sign_open(witness, 10 * MINUTE_MS);
+    script.world.sleep(2000);
+    let (memories, first_epoch) = (script.snapshots(), script.epoch.clone());
+    let [disks, _] = [1, 2].map(|mark| {
+        script.resume_all(&memories);
+        script.epoch = first_epoch.clone();
+        script.rotate_apart(witness, mark);
+        assert_eq!(script.send(witness, both.request.clone()), Ok(Outcome::Open));
+        let key = crate::script::signer(&script.epoch);
+        let vote = Vote::sign(Subject::Decision, &script.epoch, both.id, Choice::Approve, key);
+        assert_eq!(script.send(witness, Request::Vote(vote)), Ok(Outcome::Approved));
+        script.world.sleep(5000);
+        script.back_up(&shard)
+    });
+    script.meet(&disks, false);
+    assert_eq!(script.outcome(witness, &both), Err(Refusal::Interrupted));
+    script.assert_approved(witness, &[common]);
+}
+
+/// Machines are copied with their memory just after an approval, or just before it. The original goes on and is
+/// given up. Returns what the kept ledger then has of outcomes, and how the approval reads.
+fn around_a_copy(
+    is_before_the_copy: bool,
+    kept_for_ms: u64,
+    drops_logs: bool,
+) -> (Vec<u64>, Result<Outcome, Refusal>) {
+    let (mut script, shard, witness) = fleet(1000);
+    script.approved(witness);
+    script.world.sleep(MINUTE_MS + 1000);
+    let early = is_before_the_copy.then(|| script.approved(witness));
+    let (memories, first_epoch) = (script.snapshots(), script.epoch.clone());
+    let item = early.unwrap_or_else(|| script.approved(witness));
+    script.rotate_apart(witness, 1);
+    script.world.sleep(5000);
+    let disks = script.back_up(&shard);
+    script.resume_all(&memories);
+    script.epoch = first_epoch;
+    script.found_another(witness);
+    script.world.sleep(kept_for_ms);
+    let recorded = script.recorded(witness);
+    script.meet(&disks, drops_logs);
+    (recorded, script.outcome(witness, &item))
+}
+
+/// Past the bounds. The abandoned logs have the approval in both executions, and the kept ledger in neither.
+#[test]
+fn an_approval_of_the_last_minute_before_a_fork_cannot_be_told_from_one_just_after_it() {
+    let unproved = (vec![1], Err(Refusal::Interrupted));
+    assert_eq!(around_a_copy(true, 5000, false), unproved);
+    assert_eq!(around_a_copy(false, 5000, false), unproved);
+    assert_eq!(around_a_copy(true, MINUTE_MS + 1000, false), (vec![1, 2], Ok(Outcome::Approved)));
+    assert_eq!(around_a_copy(false, MINUTE_MS + 1000, false), unproved);
+}
+
+/// Past the bounds. The ledger has at most a hash, and no disk that is left has the decision.
+#[test]
+fn no_hash_brings_back_an_approval_of_which_no_log_is_left() {
+    for is_before_the_copy in [true, false] {
+        let (_, outcome) = around_a_copy(is_before_the_copy, MINUTE_MS + 1000, true);
+        assert_eq!(outcome, Err(Refusal::Interrupted));
+    }
+}
