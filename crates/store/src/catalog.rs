@@ -1,16 +1,18 @@
 //! What the store holds and where, as the result of applying log records in order.
 //!
 //! Staging and recovery call the same [`Catalog::apply`], so they cannot disagree. Each segment starts
-//! with a copy of the groups, so recovery replays one segment however long the history is.
+//! with a copy of the groups, so recovery replays one segment however long the history is. The lists that
+//! grow with the history are left out of that copy once there is a [roll](crate::roll).
 
 use crate::archive::Volume;
-use crate::backfill::{CopiedSegment, Step};
+use crate::backfill::{CopiedSegment, FIRST_COPIED_SEGMENT, Step};
 use crate::files::{FileName, encode};
 use crate::log::Location;
 use crate::marks::Marks;
+use crate::roll::{RollFile, Rolls};
 use crate::{GroupId, MAX_STATE_BYTES};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -53,6 +55,8 @@ pub enum Change {
     /// Notes that the history before a base that was just installed is still to be copied.
     AwaitHistory,
     Backfill(Step),
+    /// Names the roll for the heads to come. It concerns no group.
+    Roll(RollFile),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -138,12 +142,23 @@ pub struct Catalog {
     pub groups: Groups,
     pub tail: Extents,
     /// Of the files that the store has inherited.
-    pub marks: Marks,
+    pub marks: Arc<Marks>,
+    pub rolls: Option<Rolls>,
+    /// It was read from a head without its roll, so the lists lack all that came before that head.
+    pub is_outline: bool,
     /// Files that a group has let go. Another group may still need a segment among them.
     released: Vec<FileName>,
+    /// Those among the files taken from `released` since the last seal that have a mark.
+    released_with_marks: Vec<FileName>,
 }
 
 impl Group {
+    /// The same without the lists that grow with its history.
+    pub fn outline(&self) -> Self {
+        let (spans, volumes, copied) = Default::default();
+        Self { spans, volumes, copied, ..self.clone() }
+    }
+
     pub fn first_index(&self) -> u64 {
         self.base.map_or(1, |base| base.index + 1)
     }
@@ -159,9 +174,14 @@ impl Group {
     }
 
     pub fn files(&self) -> impl Iterator<Item = FileName> {
+        let shared = self.spans.iter().flat_map(|span| span.segments.clone());
+        shared.map(FileName::Segment).chain(self.own_files())
+    }
+
+    /// Those that no other group has a share in.
+    fn own_files(&self) -> impl Iterator<Item = FileName> {
         let checkpoints = self.base.iter().chain(&self.checkpoints);
-        (self.spans.iter().flat_map(|span| span.segments.clone().map(FileName::Segment)))
-            .chain(self.copied.iter().map(|segment| FileName::Segment(segment.number)))
+        (self.copied.iter().map(|segment| FileName::Segment(segment.number)))
             .chain(checkpoints.map(|checkpoint| FileName::Checkpoint(checkpoint.number)))
             .chain(self.volumes.iter().map(|volume| FileName::Volume(volume.number)))
     }
@@ -267,20 +287,79 @@ fn require(holds: bool, otherwise: &'static str) -> Result<(), &'static str> {
 }
 
 impl Catalog {
+    pub fn in_outline(groups: Groups, rolls: Rolls) -> Self {
+        Self { groups, rolls: Some(rolls), is_outline: true, ..Self::default() }
+    }
+
+    /// Whether both show the store at the same point of its log.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        let outline = |it: &Self| {
+            Groups::from_iter(it.groups.iter().map(|(id, group)| (*id, group.outline())))
+        };
+        self.rolls.map(|it| it.changes) == other.rolls.map(|it| it.changes)
+            && match self.is_outline || other.is_outline {
+                true => outline(self) == outline(other),
+                false => self.groups == other.groups,
+            }
+    }
+
     /// Fails if this cannot be the catalog at the start of `segment`.
     pub fn validate(&self, segment: u64) -> Result<(), &'static str> {
         self.groups.values().try_for_each(|group| group.validate(segment))
     }
 
-    /// Every file that a group needs, some of them more than once.
-    pub fn files(&self) -> impl Iterator<Item = FileName> {
-        self.groups.values().flat_map(Group::files)
+    /// Every file that it needs, once each, and in order. Groups share their segments, so this takes no
+    /// longer for many groups than for one.
+    pub fn files(&self) -> impl Iterator<Item = FileName> + use<> {
+        let spans = self.groups.values().flat_map(|group| group.spans.iter());
+        let mut shared = Vec::from_iter(spans.map(|span| span.segments.clone().into_inner()));
+        shared.sort_unstable();
+        let mut next = 0;
+        let shared = shared.into_iter().flat_map(move |(first, last)| {
+            let first = first.max(next);
+            next = next.max(last + 1);
+            (first..=last).map(FileName::Segment)
+        });
+        let rolls = self.rolls.into_iter().flat_map(Rolls::files).flat_map(RollFile::names);
+        let mut own = Vec::from_iter(self.groups.values().flat_map(Group::own_files).chain(rolls));
+        own.sort_unstable();
+        own.dedup();
+        shared.chain(own)
+    }
+
+    /// The roll of which this is a copy, if it is needed.
+    pub fn roll(&self, name: FileName) -> Option<RollFile> {
+        self.rolls?.files().find(|file| file.names().any(|it| it == name))
+    }
+
+    /// Changes the rolls, and releases the one that is then left out, if any.
+    fn change_rolls(&mut self, rolls: Rolls) {
+        let old = self.rolls.replace(rolls).into_iter().flat_map(Rolls::files);
+        let gone = old.filter(|old| rolls.files().all(|it| it != *old));
+        self.released.extend(gone.flat_map(RollFile::names));
     }
 
     /// Applies a change, or says which rule it breaks.
     pub fn apply(&mut self, id: GroupId, change: &Change) -> Result<(), &'static str> {
-        let group = self.groups.entry(id).or_default();
+        if let Change::Roll(newest) = *change {
+            let first = Rolls { newest, of_head: None, of_head_before: None, changes: 0 };
+            self.change_rolls(Rolls { newest, ..self.rolls.unwrap_or(first) });
+        }
+        if let Some(rolls) = &mut self.rolls {
+            rolls.changes += u64::from(!matches!(change, Change::Append { .. }));
+        }
+        self.apply_to_group(id, change)
+    }
+
+    fn apply_to_group(&mut self, id: GroupId, change: &Change) -> Result<(), &'static str> {
+        let group = match change {
+            Change::Roll(_) => return Ok(()),
+            // An outline lacks that volume, and the change concerns nothing else.
+            Change::ReplaceVolume { .. } if self.is_outline => return Ok(()),
+            _ => self.groups.entry(id).or_default(),
+        };
         match *change {
+            Change::Roll(_) => unreachable!("it concerns no group"),
             Change::Append { index, location } => {
                 require(index == group.last_index + 1, "an entry would leave a gap")?;
                 group.last_index = index;
@@ -376,7 +455,7 @@ impl Catalog {
                 group.missing_runs_through = Some(group.base.ok_or("there is no base")?.index);
             }
             Change::Backfill(ref step) => {
-                require(group.admits(step), "history was copied out of order")?;
+                require(self.is_outline || group.admits(step), "history was copied out of order")?;
                 group.backfill(step.clone(), &mut self.released);
             }
         }
@@ -404,11 +483,26 @@ impl Catalog {
                 }),
             }
         }
-        if !self.marks.is_empty() {
-            let needed = BTreeSet::from_iter(self.files());
-            self.marks.retain(|name, _| needed.contains(name));
+        self.forget_marks();
+        if let Some(rolls @ Rolls { newest, of_head, .. }) = self.rolls {
+            self.change_rolls(Rolls { of_head: Some(newest), of_head_before: of_head, ..rolls });
         }
         extents
+    }
+
+    /// Forgets the marks of the files that are no longer needed. It looks only at those that have been let
+    /// go, and at the last inherited segment, which got its mark after its own seal.
+    fn forget_marks(&mut self) {
+        let last = self.marks.range(..FileName::Segment(FIRST_COPIED_SEGMENT)).next_back();
+        let mut names = std::mem::take(&mut self.released_with_marks);
+        names.extend(self.released.iter().chain(last.map(|(name, _)| name)));
+        names.retain(|name| self.marks.contains_key(name) && self.is_unneeded(*name));
+        names.iter().for_each(|name| _ = Arc::make_mut(&mut self.marks).remove(name));
+    }
+
+    /// For a file that a group has let go.
+    fn is_unneeded(&self, name: FileName) -> bool {
+        !matches!(name, FileName::Segment(segment) if self.needs_segment(segment))
     }
 
     pub fn needs_segment(&self, segment: u64) -> bool {
@@ -434,11 +528,14 @@ impl Catalog {
         })
     }
 
+    pub fn take_released_rolls(&mut self) -> Vec<FileName> {
+        self.released.extract_if(.., |name| matches!(name, FileName::Roll(_))).collect()
+    }
+
     /// The files that were let go since the last call: those that no group needs, and the rest.
     pub fn take_released(&mut self) -> (Vec<FileName>, Vec<FileName>) {
-        std::mem::take(&mut self.released).into_iter().partition(|name| match *name {
-            FileName::Segment(segment) => !self.needs_segment(segment),
-            _ => true,
-        })
+        let released = std::mem::take(&mut self.released);
+        self.released_with_marks.extend(released.iter().filter(|it| self.marks.contains_key(it)));
+        released.into_iter().partition(|name| self.is_unneeded(*name))
     }
 }

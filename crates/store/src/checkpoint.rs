@@ -42,7 +42,11 @@ pub fn overwrite_chunk(dir: &Dir, number: u64, chunk: u64, bytes: &[u8]) -> Resu
 
 /// Writes and syncs the file. The caller syncs the directory.
 pub fn write(dir: &Dir, number: u64, state: &[u8]) -> io::Result<()> {
-    let name = FileName::Checkpoint(number);
+    write_as(dir, FileName::Checkpoint(number), state)
+}
+
+/// The same for any file of this form.
+pub fn write_as(dir: &Dir, name: FileName, state: &[u8]) -> io::Result<()> {
     let file = dir.create(name)?;
     let (mut offset, mut buffer) = (0, preamble());
     let mut chunks = state.chunks(CHUNK_BYTES as usize);
@@ -65,7 +69,12 @@ pub fn is_another(file: &OpenFile, size: u64) -> Result<bool, Error> {
 
 /// Reads a part of the state.
 pub fn read(dir: &Dir, number: u64, part: Range<u64>) -> Result<Vec<u8>, Error> {
-    let file = dir.open(FileName::Checkpoint(number))?;
+    read_as(dir, FileName::Checkpoint(number), part)
+}
+
+/// The same from any file of this form.
+pub fn read_as(dir: &Dir, name: FileName, part: Range<u64>) -> Result<Vec<u8>, Error> {
+    let file = dir.open(name)?;
     let mut state = Vec::new();
     let mut at = part.start;
     while at < part.end {

@@ -23,6 +23,8 @@ const MAGIC: &[u8; 4] = b"QRTS";
 const FORMAT: u32 = 2;
 pub const PREAMBLE_BYTES: u64 = 16;
 pub const FRAME_HEADER_BYTES: u64 = 12;
+/// The number in a file's name is padded with zeros to this length.
+const NAME_DIGITS: usize = 12;
 
 /// Two milliseconds of a disk that takes 125 MiB a second.
 const PIECE_BYTES: usize = 256 << 10;
@@ -72,14 +74,32 @@ pub enum FileName {
     Volume(u64),
     /// The second copy of what the segment of this number holds beside its entries.
     Twin(u64),
+    /// One copy of the long lists that the heads of segments leave out.
+    Roll(u64),
 }
 
 impl FileName {
     /// Nothing, if no store has a file of this name.
     pub fn parse(text: &str) -> Option<Self> {
-        let number = text.split_once('.')?.0.parse::<u64>().ok().filter(|n| *n < 1 << 60)?;
-        let kinds = [Self::Segment, Self::Draft, Self::Checkpoint, Self::Volume, Self::Twin];
-        kinds.into_iter().map(|kind| kind(number)).find(|name| name.to_string() == text)
+        let (digits, ending) = text.split_once('.')?;
+        let number = digits.parse::<u64>().ok().filter(|n| *n < 1 << 60)?;
+        let width = NAME_DIGITS.max(number.checked_ilog10().unwrap_or(0) as usize + 1);
+        let is_as_written = digits.len() == width && !digits.starts_with('+');
+        let kinds =
+            [Self::Segment, Self::Twin, Self::Volume, Self::Checkpoint, Self::Draft, Self::Roll];
+        let mut names = kinds.into_iter().map(|kind| kind(number));
+        names.find(|name| is_as_written && name.ending() == ending)
+    }
+
+    fn ending(self) -> &'static str {
+        match self {
+            Self::Segment(_) => "log",
+            Self::Draft(_) => "draft",
+            Self::Checkpoint(_) => "checkpoint",
+            Self::Volume(_) => "archive",
+            Self::Twin(_) => "twin",
+            Self::Roll(_) => "roll",
+        }
     }
 
     pub(crate) fn number(self) -> u64 {
@@ -87,7 +107,8 @@ impl FileName {
         | Self::Draft(n)
         | Self::Checkpoint(n)
         | Self::Volume(n)
-        | Self::Twin(n)) = self;
+        | Self::Twin(n)
+        | Self::Roll(n)) = self;
         n
     }
 
@@ -102,14 +123,7 @@ impl FileName {
 
 impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let kind = match self {
-            Self::Segment(_) => "log",
-            Self::Draft(_) => "draft",
-            Self::Checkpoint(_) => "checkpoint",
-            Self::Volume(_) => "archive",
-            Self::Twin(_) => "twin",
-        };
-        write!(f, "{:012}.{kind}", self.number())
+        write!(f, "{:0NAME_DIGITS$}.{}", self.number(), self.ending())
     }
 }
 
@@ -120,6 +134,8 @@ pub struct Dir {
     pub path: Arc<str>,
     /// See [`Options::reserve_bytes`](crate::Options::reserve_bytes).
     pub reserve_bytes: u64,
+    /// See [`Store::write_summaries`](crate::Store::write_summaries).
+    pub writes_summaries: bool,
     suspects: Arc<Mutex<BTreeSet<FileName>>>,
     /// The catalog's, for every thread that opens files.
     marks: Arc<Mutex<Marks>>,
@@ -133,7 +149,18 @@ pub struct Dir {
 impl Dir {
     pub fn new(disk: Arc<dyn Disk>, path: Arc<str>) -> Self {
         let (suspects, marks, disowned, unread, writing_twin) = Default::default();
-        Self { disk, path, reserve_bytes: 0, suspects, marks, disowned, unread, writing_twin }
+        let (reserve_bytes, writes_summaries) = (0, false);
+        Self {
+            disk,
+            path,
+            reserve_bytes,
+            writes_summaries,
+            suspects,
+            marks,
+            disowned,
+            unread,
+            writing_twin,
+        }
     }
 
     pub fn with_reserve(self, reserve_bytes: u64) -> Self {
@@ -402,6 +429,16 @@ impl OpenFile {
 mod tests {
     use super::*;
     use crate::SimDisk;
+
+    #[test]
+    fn only_the_names_that_a_store_writes_are_parsed() {
+        for name in [0, 7, 999_999_999_999, 1 << 40].map(FileName::Roll) {
+            assert_eq!(FileName::parse(&name.to_string()), Some(name));
+        }
+        for text in ["7.log", "+00000000007.log", "0000000000007.log", "000000000007.log.aside"] {
+            assert_eq!(FileName::parse(text), None, "{text}");
+        }
+    }
 
     #[test]
     fn a_mark_makes_no_draft_a_strangers() {

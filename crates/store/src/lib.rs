@@ -42,7 +42,7 @@
 //! The log is the only manifest. A checkpoint or a run exists once a log record names its file, and
 //! a file is deleted once the record that lets it go is durable. So every change of any kind is one
 //! atomic batch, and there is one recovery procedure. Runs are never merged, and a
-//! segment is rewritten only to repair it, or when a few groups hold it far past the retention.
+//! segment is rewritten only to repair it, or when much of it is of groups that have left or are past the retention.
 
 #![warn(missing_docs)]
 
@@ -61,11 +61,12 @@ mod job;
 mod log;
 mod marks;
 mod repair;
+mod roll;
 mod snapshot;
 mod store;
 mod unread;
 
-pub use archive::{KEY_BYTES, Key, Part, Run, key};
+pub use archive::{KEY_BYTES, Key, Page, Part, Run, key};
 pub use backfill::{Lack, Piece};
 pub use disk::{
     BulkReader, Disk, File, RealDisk, SimDisk, SimImage, Unsynced, read_what_is_left, write_bulk,

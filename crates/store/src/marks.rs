@@ -11,6 +11,7 @@ use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES, checksum};
 use crate::log::Sealed;
 use crate::{Error, checkpoint, unless_damaged};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub type Marks = BTreeMap<FileName, u64>;
 
@@ -42,7 +43,7 @@ pub fn learn(dir: &Dir, catalog: &mut Catalog) -> Result<(), Error> {
             }
         }
     }
-    catalog.marks.append(&mut learnt);
+    Arc::make_mut(&mut catalog.marks).append(&mut learnt);
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! Views of a store that other threads can read while it goes on changing.
 
-use crate::archive::{Part, Search, Volume, search_volume};
+use crate::archive::{Page, Part, Search, Volume, read_page, search_volume};
 use crate::catalog::CheckpointFile;
 use crate::files::Dir;
 use crate::garbage::Pin;
@@ -113,6 +113,14 @@ impl Snapshot {
         records.retain(|(key, _)| key != after);
         records.truncate(limit);
         Ok(records)
+    }
+
+    /// Up to `limit` archived records after `after`, of its committee. Unlike a [scan](Self::scan), it
+    /// ends early once it has read about `most_reads` volumes and runs, and at least one.
+    pub fn page(&self, after: &Key, limit: usize, most_reads: usize) -> Result<Page, Error> {
+        self.require_whole()?;
+        let queued = self.queued.iter().map(|(_, run)| &**run);
+        read_page(&self.dir, (&self.volumes, queued), after, limit.max(1), most_reads.max(1))
     }
 
     /// The parts of the archive whose index is past `after`, oldest first.

@@ -5,12 +5,15 @@
 //! records in the order of their checkpoints takes [`Part`]s, which a repair or a copy keeps true.
 
 mod block;
+mod committees;
+mod page;
 mod part;
 mod rebuild;
 mod run;
 mod stamps;
 mod volume;
 
+pub use page::{Page, read_page};
 pub use part::Part;
 pub use rebuild::{Gap, Rebuild};
 pub use run::Run;
@@ -38,18 +41,27 @@ pub fn stamp(key: &Key) -> u64 {
     u64::from_be_bytes(key[4..12].try_into().expect("eight bytes"))
 }
 
+fn committee(key: &Key) -> u32 {
+    u32::from_be_bytes(*key.first_chunk().expect("a key is longer"))
+}
+
 /// Collects the least `limit` records with keys in `low..=high`, from runs offered oldest first.
 pub struct Search {
     low: Key,
     high: Key,
     limit: usize,
     stamps: Option<Stamps>,
-    found: BTreeMap<Key, Vec<u8>>,
+    /// Where the run that is being offered lies in the archive. Of two records with one key, the earlier counts.
+    place: Place,
+    found: BTreeMap<Key, (Place, Vec<u8>)>,
 }
+
+/// The position of a volume, and of a run in it.
+type Place = (usize, usize);
 
 impl Search {
     pub fn new(low: Key, high: Key, limit: usize) -> Self {
-        Self { low, high, limit, stamps: None, found: BTreeMap::new() }
+        Self { low, high, limit, stamps: None, place: (0, 0), found: BTreeMap::new() }
     }
 
     /// Takes only records with these stamps.
@@ -58,7 +70,7 @@ impl Search {
     }
 
     pub fn into_records(self) -> Vec<(Key, Vec<u8>)> {
-        self.found.into_iter().collect()
+        self.found.into_iter().map(|(key, (_, value))| (key, value)).collect()
     }
 
     pub fn offer_run(&mut self, run: &Run) {
@@ -70,7 +82,9 @@ impl Search {
         if *key < self.low || *key > self.high || !is_among {
             return;
         }
-        self.found.entry(*key).or_insert_with(|| value.to_vec());
+        if self.found.get(key).is_none_or(|(place, _)| self.place < *place) {
+            self.found.insert(*key, (self.place, value.to_vec()));
+        }
         if self.found.len() > self.limit {
             self.found.pop_last();
         }

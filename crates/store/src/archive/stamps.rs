@@ -25,6 +25,11 @@ impl Stamps {
         self.0.iter().any(|&(first, last)| first <= high && low <= last)
     }
 
+    /// The least stamp from `low` on that it covers.
+    pub fn least_from(&self, low: u64) -> Option<u64> {
+        self.0.iter().find(|(_, last)| low <= *last).map(|(first, _)| low.max(*first))
+    }
+
     pub fn meet(&self, other: &Self) -> bool {
         other.0.iter().any(|&(first, last)| self.overlap(first, last))
     }

@@ -91,6 +91,13 @@ pub struct Index {
 pub struct Hit(Entry);
 
 impl Index {
+    /// Has the disk fetch what a [search](Self::find) for this name will read, and does not wait. A disk
+    /// serves many such reads at once, while a search makes them one after another.
+    pub fn prefetch(&self, name: &Name) {
+        let hash = hash(name, self.salt);
+        self.tables.iter().for_each(|table| table.prefetch(&hash));
+    }
+
     /// Blocks on the disk. After [`Error::Damaged`] the store makes the index again.
     pub fn find(&self, name: &Name) -> Result<Option<Hit>, Error> {
         let hash = hash(name, self.salt);

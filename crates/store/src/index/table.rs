@@ -123,6 +123,12 @@ impl Table {
             .0)
     }
 
+    /// The home page, and the next one, into which it may have spilt.
+    pub fn prefetch(&self, hash: &Hashed) {
+        let page = PAGE_BYTES as u64;
+        self.file.prefetch((1 + self.header.home_of(hash)) * page, 2 * page);
+    }
+
     pub fn find(&self, hash: &Hashed) -> Result<Option<Entry>, Error> {
         let mut page = [0; PAGE_BYTES];
         for number in self.header.home_of(hash)..self.header.pages {

@@ -1,4 +1,4 @@
-//! Rewrites a sealed segment without its old states and the entries that have been trimmed, if they are most of it.
+//! Rewrites a sealed segment without its old states and the entries that are no longer kept.
 
 use super::Rewrite;
 use super::label::LABEL_BYTES;
@@ -8,18 +8,28 @@ use crate::files::{Dir, FileName};
 use crate::{Error, GroupId};
 use std::ops::Range;
 
+/// What a rewrite is to free.
+#[derive(Clone, Copy)]
+pub enum Cause {
+    /// The entries of groups that have let the segment go, if those are most of it.
+    Retention,
+    /// Superseded states, if those are most of it.
+    OldStates,
+    /// The entries of groups that are gone. The caller has weighed those.
+    Desertion,
+}
+
 pub struct Compaction {
     pub segment: u64,
     /// For each group, a range that includes all the entries that it keeps there.
     kept: Vec<(GroupId, Range<u64>)>,
-    /// It is worth rewriting although no group has let it go.
-    sheds_states: bool,
+    cause: Cause,
     rewrite: Option<Rewrite>,
 }
 
 impl Compaction {
-    pub fn new(segment: u64, kept: Vec<(GroupId, Range<u64>)>, sheds_states: bool) -> Self {
-        Self { segment, kept, sheds_states, rewrite: None }
+    pub fn new(segment: u64, kept: Vec<(GroupId, Range<u64>)>, cause: Cause) -> Self {
+        Self { segment, kept, cause, rewrite: None }
     }
 
     /// Whether the next step puts the new file in place of the old.
@@ -53,8 +63,12 @@ impl Compaction {
             }
             ranges.push((group, start..end));
         }
-        let is_worth_it = (self.sheds_states || ranges.len() < sealed.ranges().count())
-            && 2 * bytes + (encode_empty_head(self.segment).len() as u64) < sealed.start();
+        let is_most = 2 * bytes + (encode_empty_head(self.segment).len() as u64) < sealed.start();
+        let is_worth_it = match self.cause {
+            Cause::Retention => is_most && ranges.len() < sealed.ranges().count(),
+            Cause::OldStates => is_most,
+            Cause::Desertion => true,
+        };
         Ok(is_worth_it.then(|| Rewrite::new(self.segment, ranges.into_iter())))
     }
 }

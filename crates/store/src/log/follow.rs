@@ -1,7 +1,7 @@
 //! Reads a segment by its batches, without its seal or its twin. It writes nothing.
 
 use super::batch;
-use super::recover::{SegmentHead, read_head};
+use super::recover::{SegmentHead, read_head_with_any_roll};
 use crate::catalog::{Catalog, Change, Extent};
 use crate::files::{Dir, FileName, OpenFile};
 use crate::{Error, GroupId, unless_damaged};
@@ -18,7 +18,7 @@ pub struct Followed {
 
 pub fn follow(dir: &Dir, segment: u64) -> Result<Followed, Error> {
     let file = dir.open(FileName::Segment(segment))?;
-    let SegmentHead { mut catalog, end: start } = read_head(&file)?;
+    let SegmentHead { mut catalog, end: start, .. } = read_head_with_any_roll(&file)?;
     let mut end = start;
     while let Some(batch) = unless_damaged(batch::read(&file, end))? {
         for (group, change) in &batch.changes {

@@ -9,10 +9,11 @@ use super::label;
 use super::recover::{SegmentHead, head_or_rebuild, read_head};
 use super::sealed::{Sealed, encode_seal};
 use super::twin::{Record, Records, Restored, Twin};
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Change};
 use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES, u64_at};
 use crate::repair::{STEP_BYTES, Tally};
-use crate::{Error, File, unless_damaged};
+use crate::{Error, File, GroupId, unless_damaged};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// How far the check of one segment has come. [`Error::Damaged`] means that it must be rewritten.
@@ -24,6 +25,8 @@ pub struct Walk {
     /// What the twin should hold of the part that has been checked.
     records: Records,
     stage: Stage,
+    /// The bytes of each group's entries in that part.
+    pub shares: BTreeMap<GroupId, u64>,
 }
 
 enum Stage {
@@ -71,14 +74,14 @@ impl Walk {
                 (stage, head_end, Some(read_seal(&file, sealed.start())?))
             }
             None => {
-                let (SegmentHead { catalog, end }, was_rebuilt) = head_or_rebuild(&file)?;
+                let (SegmentHead { catalog, end, .. }, was_rebuilt) = head_or_rebuild(&file)?;
                 tally.corrected += u64::from(was_rebuilt);
                 (Stage::Batches { offset: end, catalog, spoilt: Vec::new() }, end, None)
             }
         };
         let mut records = Records::of_head(name.number(), file.read(0, head_end)?);
         seal.iter().for_each(|seal| records.push(seal));
-        Ok(Self { name, tail, twin, records, stage })
+        Ok(Self { name, tail, twin, records, stage, shares: BTreeMap::new() })
     }
 
     pub fn has_batches(&self) -> bool {
@@ -109,7 +112,7 @@ impl Walk {
         tail_end: Option<u64>,
         tally: &mut Tally,
     ) -> Result<Option<Vec<Spoilt>>, Error> {
-        let Self { twin, records, stage, .. } = self;
+        let Self { twin, records, stage, shares, .. } = self;
         match stage {
             Stage::Batches { offset, catalog, spoilt } => {
                 restore(twin, file, tail_end.unwrap_or(u64::MAX).min(*offset + STEP_BYTES), tally)?;
@@ -131,6 +134,9 @@ impl Walk {
                     };
                     for (group, change) in &batch.changes {
                         catalog.apply(*group, change).map_err(|rule| file.unreadable(rule))?;
+                        if let Change::Append { location, .. } = change {
+                            *shares.entry(*group).or_default() += u64::from(location.len);
+                        }
                     }
                     for (offset, entry) in &batch.unreadable {
                         file.put_back(*offset, entry)?;
@@ -152,6 +158,7 @@ impl Walk {
                         tally.corrected += u64::from(label::mend(file, entry)?);
                     }
                     tally.bytes += u64::from(location.len);
+                    *shares.entry(group).or_default() += u64::from(location.len);
                     if tally.bytes >= STEP_BYTES {
                         return Ok(None);
                     }
@@ -240,7 +247,7 @@ fn check_seal(
     let next_head = || read_head(&file.dir.open(successor(&file.dir, segment)?)?);
     // A batch that merely cannot be read may have replaced entries, and left the catalog as it was.
     let may_hide_batches = size != sealed_size && file.dir.unread.overlaps(file.name, end, size);
-    if !ends_here && (may_hide_batches || next_head()?.catalog.groups != catalog.groups) {
+    if !ends_here && (may_hide_batches || !next_head()?.catalog.is_same_as(catalog)) {
         return Err(file.damaged(format_args!("the batch at offset {end} is corrupt")));
     }
     file.put_back(end, &seal)?;
@@ -259,7 +266,7 @@ fn is_of_another_log(file: &OpenFile, end: &Catalog) -> Result<bool, Error> {
     let dir = file.dir.unsuspecting();
     let later = |by| dir.open(FileName::Segment(file.name.number() + by));
     let head = |by| unless_damaged(later(by).and_then(|it| read_head(&it)));
-    if head(1)?.is_none_or(|next| next.catalog.groups == end.groups) {
+    if head(1)?.is_none_or(|next| next.catalog.is_same_as(end)) {
         return Ok(false);
     }
     let next = unless_damaged(later(1).and_then(Sealed::open))?;

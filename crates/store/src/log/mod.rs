@@ -22,7 +22,7 @@ mod twin;
 mod write;
 
 pub use batch::{Location, Spoilt};
-pub use compaction::Compaction;
+pub use compaction::{Cause, Compaction};
 pub use entries::Entries;
 pub use inspect::Walk;
 pub use label::Labelled;
@@ -34,6 +34,7 @@ pub use write::{Write, encode_empty_head};
 
 use crate::catalog::{Catalog, Change, Extent, Group};
 use crate::files::{Dir, FileName, OpenFile};
+use crate::roll::{Roll, RollFile};
 use crate::{Error, File, GroupId, Options};
 use batch::{Batch, Changes};
 use bytes::Bytes;
@@ -42,7 +43,7 @@ use sealed::{SealedCache, mark_once_sealed};
 use std::ops::Range;
 use std::sync::Arc;
 use twin::Records;
-use write::{Rollover, encode_head, reservation};
+use write::{Rollover, encode_first_head, encode_head, reservation};
 
 /// Earlier releases counted their segments from zero, and never came this far.
 pub const FIRST_OWN_SEGMENT: u64 = 1 << 20;
@@ -61,6 +62,10 @@ const CAP_AFTER_MS: u64 = 300;
 pub struct Log {
     dir: Dir,
     pub catalog: Catalog,
+    /// The catalog's newest roll, or an empty one.
+    pub roll: Arc<Roll>,
+    /// How many items the heads have held themselves since that roll was named.
+    pub carried_items: usize,
     /// The file of the oldest batch that is not yet durable. A new store has none.
     tail: Option<OpenFile>,
     tail_appends: usize,
@@ -95,12 +100,13 @@ impl Log {
         let (segment, offset, twin) = match &tail {
             Some(tail) => (tail.file.name.number(), tail.last_batch.end, tail.records.next()),
             None => {
-                let head = encode_head(first, &Catalog::default());
+                let head = encode_first_head(first);
                 (first, head.len() as u64, Records::of_head(first, head).next())
             }
         };
         let tail_appends = tail.as_ref().map_or(0, |tail| tail.appends);
         let is_capped = tail.as_ref().is_none_or(|tail| tail.is_capped);
+        let roll = tail.as_ref().map(|tail| tail.roll.clone()).unwrap_or_default();
         let open = |tail: Tail| (OpenFile { dir: dir.clone(), ..tail.file }, tail.catalog);
         let (tail, catalog) = tail.map(open).unzip();
         Self {
@@ -108,6 +114,8 @@ impl Log {
             withheld: Withheld::default(),
             dir,
             catalog: catalog.unwrap_or_default(),
+            roll,
+            carried_items: 0,
             tail,
             tail_appends,
             staged: Batch::new(segment, offset, Vec::new()),
@@ -134,9 +142,21 @@ impl Log {
         self.must_write |= !self.is_capped && now_ms >= self.idle_since.1 + CAP_AFTER_MS;
     }
 
+    /// Has the staged batch written even if it stays empty.
+    pub fn write_another_batch(&mut self) {
+        self.must_write = true;
+    }
+
     /// Ends the segment with the staged batch.
     pub fn roll_over(&mut self) {
         (self.must_write, self.must_roll_over) = (true, true);
+    }
+
+    /// The same, unless the batch that is being written ends one already.
+    pub fn roll_over_unless_under_way(&mut self) {
+        if self.writing.as_ref().is_none_or(|write| write.rollover.is_none()) {
+            self.roll_over();
+        }
     }
 
     /// Ends the segment if it holds an entry that is no longer kept, since only a sealed one can be deleted.
@@ -153,7 +173,8 @@ impl Log {
         let appends = self.tail_appends as u64;
         if kept.sum::<u64>() < appends {
             // The next segment and its twin each begin with the head.
-            let heads = 2 * encode_head(self.staged.segment + 1, &self.catalog).len() as u64;
+            let heads =
+                2 * encode_head(self.staged.segment + 1, &self.catalog, &self.roll).0.len() as u64;
             let needed = heads + appends * SEAL_BYTES_PER_ENTRY + LEAST_SPENT_BYTES;
             if self.dir.disk.free_bytes()? >= 2 * needed {
                 self.roll_over();
@@ -217,6 +238,12 @@ impl Log {
         self.tail_appends += 1;
     }
 
+    /// Names a roll whose copies are durable.
+    pub fn stage_roll(&mut self, file: RollFile, roll: Arc<Roll>) {
+        self.stage(0, Change::Roll(file));
+        (self.roll, self.carried_items) = (roll, 0);
+    }
+
     /// Has a checkpoint file written before the staged batch, which may then name it.
     pub fn stage_base_file(&mut self, number: u64, state: Bytes) {
         self.bases.push((number, state));
@@ -245,14 +272,15 @@ impl Log {
             let extents = self.catalog.seal(segment);
             if self.leap.is_some() {
                 let mark = mark_once_sealed(offset, &extents);
-                self.catalog.marks.insert(FileName::Segment(segment), mark);
+                Arc::make_mut(&mut self.catalog.marks).insert(FileName::Segment(segment), mark);
                 self.dir.expect_marks(&self.catalog.marks);
                 // Recovery would step back from a segment without a batch.
                 self.must_write = true;
                 self.leapt_by = self.durable + 2;
             }
             let next = self.leap.take().unwrap_or(segment + 1);
-            let next_head = encode_head(next, &self.catalog);
+            let (next_head, items) = encode_head(next, &self.catalog, &self.roll);
+            self.carried_items += items;
             (segment, offset, self.tail_appends) = (next, next_head.len() as u64, 0);
             self.twin = Records::of_head(segment, next_head.clone()).next();
             Rollover { extents, next, next_head }

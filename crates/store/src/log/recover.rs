@@ -18,14 +18,18 @@ use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{Catalog, Change, decode_catalog};
 use crate::disk::BLOCK;
 use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES};
+use crate::roll::{self, Roll, Unjoined};
 use crate::{Error, unless_damaged};
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// The log as it was found.
 pub struct Tail {
     pub file: OpenFile,
     pub catalog: Catalog,
+    /// The catalog's newest roll, or an empty one.
+    pub roll: Arc<Roll>,
     pub appends: usize,
     /// The last good batch. With none, this is empty and lies at the end of the head.
     pub last_batch: Range<u64>,
@@ -90,7 +94,7 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<FileName>) -> Result<Option<Tail>, 
     let corrected = tail.corrected + sealed.as_ref().map_or(0, |it| it.corrected);
     // What cannot be read there may be a batch, and would be cut off.
     let is_read = !dir.unread.has_file(previous);
-    match sealed.filter(|it| is_read && it.next_catalog().groups == tail.catalog.groups) {
+    match sealed.filter(|it| is_read && it.next_catalog().is_same_as(&tail.catalog)) {
         Some(sealed) => Ok(Some(Tail { abandoned: Some(newest), corrected, ..sealed })),
         None => {
             tail.suspects.push(previous);
@@ -112,8 +116,30 @@ fn restore(file: &OpenFile) -> Result<(u64, u64), Error> {
 
 /// The catalog at the start of a segment, and the offset of the first batch.
 pub struct SegmentHead {
+    /// If the head uses a roll, this is an outline until it is [joined](Self::join).
     pub catalog: Catalog,
     pub end: u64,
+    lists: Option<Unjoined>,
+}
+
+impl SegmentHead {
+    /// Makes the catalog whole, and returns its roll. If that is gone it is damage, and nothing changes.
+    pub fn join(&mut self, file: &OpenFile) -> Result<Roll, Error> {
+        let Some(rolls) = self.catalog.rolls else { return Ok(Roll::default()) };
+        let roll = Roll::read(&file.dir, rolls.newest)?;
+        if let Some(lists) = self.lists.take() {
+            let joined = lists.join(&mut self.catalog, &roll);
+            joined.ok_or_else(|| file.unreadable("its catalog does not fit its roll"))?;
+            self.catalog.validate(file.name.number()).map_err(|rule| file.unreadable(rule))?;
+        }
+        Ok(roll)
+    }
+}
+
+/// The head with its lists, or in outline if its roll is gone.
+pub fn read_head_with_any_roll(file: &OpenFile) -> Result<SegmentHead, Error> {
+    let mut head = read_head(file)?;
+    unless_damaged(head.join(file)).map(|_| head)
 }
 
 pub fn read_head(file: &OpenFile) -> Result<SegmentHead, Error> {
@@ -121,10 +147,13 @@ pub fn read_head(file: &OpenFile) -> Result<SegmentHead, Error> {
     if payload.is_empty() {
         return Err(file.damaged("it was rewritten, and has no batches"));
     }
-    let catalog =
-        decode_catalog(&payload).map_err(|why| file.unreadable(format!("its catalog: {why}")))?;
+    let decoded = match roll::decode_head(&payload) {
+        Some(decoded) => decoded.map(|(catalog, lists)| (catalog, Some(lists))),
+        None => decode_catalog(&payload).map(|catalog| (catalog, None)),
+    };
+    let (catalog, lists) = decoded.map_err(|why| file.unreadable(format!("its catalog: {why}")))?;
     catalog.validate(file.name.number()).map_err(|rule| file.unreadable(rule))?;
-    Ok(SegmentHead { catalog, end })
+    Ok(SegmentHead { catalog, end, lists })
 }
 
 /// Reads the head, and says whether it first had to be corrected or derived from the segment before.
@@ -133,17 +162,20 @@ pub fn head_or_rebuild(file: &OpenFile) -> Result<(SegmentHead, bool), Error> {
         return Ok((read_head(file)?, frame.was_corrected));
     }
     let segment = file.name.number();
-    let catalog = match segment.checked_sub(1).map(FileName::Segment) {
-        None => Catalog::default(),
+    let (catalog, roll) = match segment.checked_sub(1).map(FileName::Segment) {
+        None => Default::default(),
         Some(previous) => {
             let previous = replay_named(&file.dir, previous)?;
             if Sealed::open(previous.file.clone())?.start() != previous.last_batch.end {
                 return Err(file.damaged("its catalog is corrupt, and so is the segment before"));
             }
-            previous.next_catalog()
+            (previous.next_catalog(), previous.roll)
         }
     };
-    file.put_back(PREAMBLE_BYTES, &encode_head(segment, &catalog)[PREAMBLE_BYTES as usize..])?;
+    file.put_back(
+        PREAMBLE_BYTES,
+        &encode_head(segment, &catalog, &roll).0[PREAMBLE_BYTES as usize..],
+    )?;
     file.file.sync()?;
     Ok((read_head(file)?, true))
 }
@@ -156,9 +188,23 @@ fn replay_named(dir: &Dir, segment: FileName) -> Result<Tail, Error> {
     Ok(Tail { corrected: tail.corrected + restored, ..tail })
 }
 
-fn replay(file: OpenFile, head: SegmentHead, twin_size: u64) -> Result<Tail, Error> {
-    let SegmentHead { catalog, end } = head;
+fn replay(file: OpenFile, mut head: SegmentHead, twin_size: u64) -> Result<Tail, Error> {
+    let roll = head.join(&file)?.into();
+    let mut tail = replay_batches(file, head, roll, twin_size)?;
+    if let Some(rolls) = tail.catalog.rolls.filter(|it| Some(it.newest) != it.of_head) {
+        tail.roll = Roll::read(&tail.file.dir, rolls.newest)?.into();
+    }
+    Ok(tail)
+}
+
+fn replay_batches(
+    file: OpenFile,
+    SegmentHead { catalog, end, .. }: SegmentHead,
+    roll: Arc<Roll>,
+    twin_size: u64,
+) -> Result<Tail, Error> {
     let mut tail = Tail {
+        roll,
         records: Records::of_head(file.name.number(), file.read(0, end)?),
         twin_size,
         has_more: false,

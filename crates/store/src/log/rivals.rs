@@ -4,7 +4,7 @@
 //! another store's segment would have the store's own deleted. It shows by the open segment below it.
 
 use super::follow::{Followed, follow};
-use super::recover::{SegmentHead, read_head};
+use super::recover::{SegmentHead, read_head_with_any_roll};
 use super::sealed::Sealed;
 use super::twin::Twin;
 use super::{FIRST_OWN_SEGMENT, NEARBY_SEGMENTS};
@@ -51,17 +51,21 @@ fn ends_another_log(
         return Ok(false);
     }
     let head = |number| {
-        unless_damaged(dir.open_unchecked(FileName::Segment(number)).and_then(|it| read_head(&it)))
+        let file = dir.open_unchecked(FileName::Segment(number));
+        unless_damaged(file.and_then(|it| read_head_with_any_roll(&it)))
     };
+    let is_named_by_newest =
+        || Ok::<_, Error>(head(newest)?.is_some_and(|it| it.catalog.needs_segment(last)));
     let Some(SegmentHead { catalog, .. }) = head(next)? else {
         // One that was rewritten has no head.
-        return Ok(is_far && !head(newest)?.is_some_and(|it| it.catalog.needs_segment(last)));
+        return Ok(is_far && !is_named_by_newest()?);
     };
+    let is_named = catalog.needs_segment(last) || catalog.is_outline && is_named_by_newest()?;
     let lacks_files = |it: Followed| it.next.files().any(|name| !names.contains(&name));
     Ok(match unless_damaged(follow(dir, last))? {
         // A crash came before its seal.
-        Some(found) if found.next.groups == catalog.groups => false,
-        _ if is_far && !catalog.needs_segment(last) => true,
+        Some(found) if found.next.is_same_as(&catalog) => false,
+        _ if is_far && !is_named => true,
         // If it was only cut short, the newest segment finds its other files here.
         Some(found) if found.ends_cleanly => {
             unless_damaged(follow(dir, newest))?.is_some_and(lacks_files)

@@ -4,15 +4,27 @@ use super::twin::{Record, Records};
 use super::{Batch, sealed::encode_seal};
 use crate::catalog::{Catalog, Extents, encode_catalog};
 use crate::files::{Dir, FileName, preamble};
+use crate::roll::Roll;
 use crate::{File, aside, checkpoint};
 use bytes::Bytes;
 use std::{io, ops::Range, sync::Arc};
 
-/// The start of a segment: the preamble, and a frame with the catalog.
-pub fn encode_head(segment: u64, catalog: &Catalog) -> Vec<u8> {
+/// The start of a segment: the preamble, and a frame with the catalog. `roll` is the catalog's newest.
+///
+/// Also counts the items that it holds because the roll lacks them.
+pub fn encode_head(segment: u64, catalog: &Catalog, roll: &Roll) -> (Vec<u8>, usize) {
+    let (payload, items) = match catalog.rolls {
+        Some(rolls) => roll.encode_head(catalog, rolls),
+        None => (encode_catalog(catalog), 0),
+    };
     let mut head = preamble();
-    FileName::Segment(segment).put_frame(&mut head, 0, &encode_catalog(catalog));
-    head
+    FileName::Segment(segment).put_frame(&mut head, 0, &payload);
+    (head, items)
+}
+
+/// The start of a new store's first segment.
+pub fn encode_first_head(segment: u64) -> Vec<u8> {
+    encode_head(segment, &Catalog::default(), &Roll::default()).0
 }
 
 /// The start of a segment that has no batches, because it was rewritten or copied from a peer.
@@ -60,7 +72,7 @@ impl Write {
         let (&Batch { segment, offset, .. }, bytes) = (&self.batch, self.batch.bytes());
         let tail = match &self.tail {
             Some(tail) => tail.clone(),
-            None => create_segment(dir, segment, &encode_head(segment, &Catalog::default()))?,
+            None => create_segment(dir, segment, &encode_first_head(segment))?,
         };
         if let Some(to) = &self.aside {
             aside::keep(dir, &*tail, FileName::Segment(segment), offset, to)?;

@@ -3,7 +3,7 @@
 use super::{STEP_BYTES, Tally};
 use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES};
 use crate::log::{Spoilt, Walk};
-use crate::{Error, File, unless_damaged};
+use crate::{Error, File, GroupId, unless_damaged};
 use std::sync::Arc;
 
 pub struct Inspection {
@@ -16,7 +16,7 @@ enum Progress {
         tail: Option<(Arc<dyn File>, u64)>,
         walk: Option<Box<Walk>>,
     },
-    /// Checkpoints and volumes are frames from end to end.
+    /// Checkpoints, volumes and rolls are frames from end to end.
     Frames {
         offset: u64,
         end: u64,
@@ -57,6 +57,15 @@ impl Inspection {
             Progress::Segment { .. } => Finding::Wreck,
             Progress::Frames { offset, .. } => Finding::Frame(offset),
         })))
+    }
+
+    /// The bytes of each group's entries in what it has checked of a segment.
+    pub fn shares(&self) -> impl Iterator<Item = (GroupId, u64)> {
+        let walk = match &self.progress {
+            Progress::Segment { walk, .. } => walk.as_ref(),
+            Progress::Frames { .. } => None,
+        };
+        walk.into_iter().flat_map(|walk| &walk.shares).map(|(group, bytes)| (*group, *bytes))
     }
 
     /// Takes every step.

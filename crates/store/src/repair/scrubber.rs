@@ -1,7 +1,7 @@
 //! Which file the scrubber reads next, and when.
 
 use crate::files::FileName;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A job is charged at least this much, for its seeks.
@@ -32,6 +32,9 @@ pub struct Scrubber {
     next_job_ms: u64,
     pub passes: u64,
     pub bytes: u64,
+    /// The files that it has finished since the store was opened.
+    files: u64,
+    files_in_pass: u64,
 }
 
 impl Scrubber {
@@ -41,11 +44,14 @@ impl Scrubber {
 
     /// The pass starts at a place that depends on the files and the time, so that a node which
     /// restarts often still reaches them all.
-    pub fn start_pass(&mut self, now_ms: u64, pace: Scrub, files: BTreeSet<FileName>) {
+    pub fn start_pass(&mut self, now_ms: u64, pace: Scrub, mut files: Vec<FileName>) {
+        files.sort();
+        files.dedup();
+        self.files_in_pass = files.len() as u64;
         self.next_pass_ms = now_ms.saturating_add(pace.every_ms);
         self.passes += u64::from(files.is_empty());
         let salt = files.iter().fold(now_ms, |sum, name| sum.wrapping_add(name.number()));
-        self.left = files.into_iter().collect();
+        self.left = files.into();
         self.left.rotate_left(xxh3_64(&salt.to_le_bytes()) as usize % self.left.len().max(1));
     }
 
@@ -63,7 +69,13 @@ impl Scrubber {
         self.next_job_ms = self.next_job_ms.max(now_ms.saturating_sub(CATCH_UP_MS)) + cost_ms;
     }
 
+    /// An estimate, from the sizes of the files so far.
+    pub fn bytes_in_pass(&self) -> u64 {
+        (self.bytes / (self.files + 1)).saturating_mul(self.files_in_pass)
+    }
+
     pub fn finish_file(&mut self) {
+        self.files += 1;
         self.left.pop_front();
         self.passes += u64::from(self.left.is_empty());
     }

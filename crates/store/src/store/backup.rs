@@ -110,7 +110,8 @@ impl Store {
     pub fn file_set(&self) -> FileSet {
         let tail = self.log.tail().map(|(name, _, size)| (name, size));
         // The pin does not cover these, since they were let go before it was taken.
-        let still_named = Vec::from_iter(self.garbage.still_named(self.durable()));
+        let mut still_named = Vec::from_iter(self.garbage.still_named(self.durable()));
+        still_named.extend(&self.rolls.retiring.0);
         let hold = self.garbage.hold(still_named.iter().copied().collect());
         let unlisted = Unlisted {
             dir: self.dir.clone(),

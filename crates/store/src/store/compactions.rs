@@ -1,22 +1,31 @@
-//! Keeps one group's long-lived decision from holding every group's trimmed entries on the disk.
+//! Frees the room of entries that are no longer kept, in segments that other entries keep on the disk.
 //!
 //! Segments are shared, and are deleted only when no group needs them. Groups normally let a segment
 //! go at about the same time, so rewriting it for the last of them would be waste. But a group is *held
 //! back* if its state refers to entries that are long past the retention, and a segment that only such
 //! groups need is rewritten without the rest. It goes at the scrubber's pace, and in its place.
+//!
+//! A group that is dropped leaves its entries in every segment. The scrubber reads them all in any case, so it
+//! reports the segments in which such entries take much room. Nothing of that has to outlast a restart.
 
 use super::{Background, Store};
+use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::Group;
 use crate::files::FileName;
 use crate::garbage::Fence;
 use crate::job::Work;
-use crate::log::Compaction;
+use crate::log::{Cause, Compaction};
 use crate::repair::STEP_BYTES;
 use crate::{Error, GroupId, unless_damaged};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// A group is held back if it keeps this many checkpoints that are past the retention, beside its base.
 const OVERDUE_CHECKPOINTS: usize = 3;
+/// A segment is rewritten once groups that are gone have one part in so many of its entries' bytes.
+const PARTS_FOR_THE_GONE: u64 = 8;
+/// The last two segments cannot be rewritten. They are ended early to free this part of a full segment.
+const PARTS_FOR_A_ROLLOVER: u64 = 16;
 const CANDIDATES_PER_CALL: usize = 64;
 
 #[derive(Default)]
@@ -24,6 +33,8 @@ pub(super) struct Compactions {
     held_back: BTreeSet<GroupId>,
     /// Segments that may be left to those groups alone.
     candidates: BTreeSet<u64>,
+    /// Segments in which groups that are gone take much room, each with the bytes of the others.
+    deserted: BTreeMap<u64, u64>,
     /// For a store that [sheds states](super::Options::sheds_states): all before this one have been candidates.
     shed_before: u64,
     /// The new file lacks what was trimmed before the fence, so it waits for that to be final.
@@ -49,6 +60,46 @@ impl Compactions {
 }
 
 impl Store {
+    /// Takes the bytes of each group's entries in a segment that the scrubber has read.
+    pub(super) fn note_shares(
+        &mut self,
+        segment: u64,
+        shares: impl Iterator<Item = (GroupId, u64)>,
+    ) {
+        let (mut gone, mut kept) = (0, 0);
+        for (id, bytes) in shares {
+            *(if self.group(id).is_none() { &mut gone } else { &mut kept }) += bytes;
+        }
+        let is_recent = self.log.tail().is_some_and(|(tail, ..)| is_recent(segment, tail.number()));
+        let least = if is_recent { self.options.segment_bytes / PARTS_FOR_A_ROLLOVER } else { 0 };
+        if segment < FIRST_COPIED_SEGMENT
+            && gone > least
+            && gone * PARTS_FOR_THE_GONE >= gone + kept
+        {
+            self.compactions.deserted.insert(segment, kept);
+        }
+    }
+
+    /// One that cannot be rewritten now is reported again in the next pass.
+    fn next_deserted(&mut self, tail: u64) -> Option<Compaction> {
+        let (&segment, &kept_bytes) = self.compactions.deserted.first_key_value()?;
+        let is_possible = self.free_bytes().is_ok_and(|free| free / 2 > kept_bytes)
+            && !self.is_suspect(FileName::Segment(segment))
+            && self.withheld().all(|(it, _)| it != segment);
+        if is_possible && is_recent(segment, tail) {
+            self.log.roll_over_unless_under_way();
+            return None;
+        }
+        self.compactions.deserted.remove(&segment);
+        is_possible.then(|| Compaction::new(segment, self.kept_by_each(segment), Cause::Desertion))
+    }
+
+    fn kept_by_each(&self, segment: u64) -> Vec<(GroupId, Range<u64>)> {
+        let needing =
+            self.log.catalog.groups.iter().filter(|(_, it)| it.span_with(segment).is_some());
+        needing.map(|(id, _)| (*id, self.log.kept_in(segment, *id))).collect()
+    }
+
     pub(super) fn place_compaction(&mut self) -> Option<(Background, Work)> {
         if self.compactions.under_way.is_none() {
             let compaction = self.next_compaction()?;
@@ -70,6 +121,9 @@ impl Store {
 
     fn next_compaction(&mut self) -> Option<Compaction> {
         let (sheds_states, tail) = (self.options.sheds_states, self.log.tail()?.0.number());
+        if let Some(compaction) = self.next_deserted(tail) {
+            return Some(compaction);
+        }
         let Compactions { candidates, shed_before, .. } = &mut self.compactions;
         if sheds_states && *shed_before < tail {
             let sealed = std::mem::replace(shed_before, tail)..tail;
@@ -79,20 +133,17 @@ impl Store {
         }
         for _ in 0..CANDIDATES_PER_CALL {
             let oldest = *self.compactions.candidates.first()?;
-            // Recovery may step back into the segment before the tail.
-            let segment = (oldest + 1 < tail).then_some(oldest)?;
+            let segment = (!is_recent(oldest, tail)).then_some(oldest)?;
             self.compactions.candidates.remove(&segment);
-            let needing =
-                self.log.catalog.groups.iter().filter(|(_, it)| it.span_with(segment).is_some());
-            let kept: Vec<_> =
-                needing.map(|(id, _)| (*id, self.log.kept_in(segment, *id))).collect();
+            let kept = self.kept_by_each(segment);
             if !kept.is_empty()
                 && kept
                     .iter()
                     .all(|(id, _)| sheds_states || self.compactions.held_back.contains(id))
                 && !self.is_suspect(FileName::Segment(segment))
             {
-                return Some(Compaction::new(segment, kept, sheds_states));
+                let cause = if sheds_states { Cause::OldStates } else { Cause::Retention };
+                return Some(Compaction::new(segment, kept, cause));
             }
         }
         None
@@ -137,4 +188,9 @@ impl Store {
     fn end_compaction(&mut self, compaction: &Compaction) {
         self.garbage.discard([FileName::Draft(compaction.segment)]);
     }
+}
+
+/// Recovery may step back into the segment before the tail.
+fn is_recent(segment: u64, tail: u64) -> bool {
+    segment + 1 >= tail
 }

@@ -9,7 +9,7 @@ use crate::garbage::Garbage;
 use crate::log::{FIRST_OWN_SEGMENT, Log, Tail, find_tail};
 use crate::{Disk, Error, GroupId, checkpoint, marks, unless_damaged};
 use bytes::Bytes;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// A new store's first segment has one of these many numbers.
@@ -76,34 +76,35 @@ impl Store {
                 marks::learn(&dir, &mut tail.catalog)?;
             }
             dir.expect_marks(&tail.catalog.marks);
-            let mut needed = BTreeSet::from([tail.file.name]);
             for (&id, group) in &tail.catalog.groups {
-                needed.extend(group.files());
                 match unless_damaged(recover_group(&dir, group))? {
                     Some(found) => drop(recovered.groups.insert(id, found)),
                     None => recovered.awaiting_repair.push(id),
                 }
             }
-            dir.suspects().extend(needed.difference(&names).chain(&tail.suspects));
+            let mut needed = Vec::from_iter(tail.catalog.files().chain([tail.file.name]));
+            needed.sort();
+            let missing = absent(needed.iter().copied(), names.iter().copied());
+            dir.suspects().extend(missing.iter().chain(&tail.suspects));
             repairs.repaired = tail.corrected;
             recovered.torn_bytes = tail.settle()?;
             dir.suspects().extend(dir.unread.files());
             tail.catalog.take_released();
-            // A missing file's number must not be given to a new one.
-            names.extend(&needed);
             // The next rollover uses these two names again, perhaps before a deletion could run.
             let next = leap.unwrap_or(tail.file.name.number() + 1);
             needed.extend([FileName::Segment(next), FileName::Draft(next)]);
-            let is_needed = |name: &FileName| match *name {
-                FileName::Twin(number) => needed.contains(&FileName::Segment(number)),
-                name => needed.contains(&name),
-            };
-            garbage.discard(names.iter().copied().filter(|name| !is_needed(name)));
-            // Nor must that of one which is gone, while its mark is still there.
+            let twins = needed.iter().filter(|name| matches!(name, FileName::Segment(_)));
+            needed.extend(Vec::from_iter(twins.map(|name| FileName::Twin(name.number()))));
+            needed.sort();
+            garbage.discard(absent(names.iter().copied(), needed.into_iter()));
+            // A missing file's number must not be given to a new one, nor one that still has a mark.
+            names.extend(missing);
             names.extend(tail.catalog.marks.keys());
         }
         let used = names.iter().map(|name| match *name {
-            FileName::Checkpoint(number) | FileName::Volume(number) => number,
+            FileName::Checkpoint(number) | FileName::Volume(number) | FileName::Roll(number) => {
+                number
+            }
             segment => {
                 segment.number().checked_sub(FIRST_COPIED_SEGMENT).unwrap_or(segment.number())
             }
@@ -128,6 +129,7 @@ impl Store {
             is_vetting: false,
             compactions: Default::default(),
             twins: Default::default(),
+            rolls: Default::default(),
             indexes: Default::default(),
             backfills: BTreeMap::new(),
             whole_from: BTreeMap::new(),
@@ -182,6 +184,19 @@ impl Store {
         };
         group.base.map(read).transpose()
     }
+}
+
+/// Those of `names` that are not among `others`. Both are in order, so one pass does for millions.
+fn absent(
+    names: impl Iterator<Item = FileName>,
+    others: impl Iterator<Item = FileName>,
+) -> Vec<FileName> {
+    let mut others = others.peekable();
+    let is_absent = |name: &FileName| {
+        while others.next_if(|other| other < name).is_some() {}
+        others.peek() != Some(name)
+    };
+    names.filter(is_absent).collect()
 }
 
 /// The number at which a store goes on that has inherited its files.

@@ -31,7 +31,7 @@ pub(super) struct Repairs {
     abandoned: BTreeSet<GroupId>,
     retry_ms: u64,
     /// The batch that names the last file to have replaced a damaged one.
-    replaced_by: u64,
+    pub replaced_by: u64,
     pub repaired: u64,
 }
 
@@ -67,12 +67,18 @@ impl Store {
         self.tick_twins(now_ms);
         self.tick_vetting();
         self.tick_rereading(now_ms);
+        self.rolls.may_be_due = true;
         self.repairs.now_ms = Some(now_ms);
         if self.repairs.scrubber.is_between_passes(now_ms) {
             let files =
                 self.log.catalog.files().chain(self.log.tail().map(|(name, ..)| name)).collect();
             self.repairs.scrubber.start_pass(now_ms, self.options.scrub, files);
         }
+    }
+
+    /// How fast the scrubber should read, in bytes a second, to get through the store in a week.
+    pub fn scrub_rate_for_a_week(&self) -> u64 {
+        self.repairs.scrubber.bytes_in_pass() / (7 * 24 * 60 * 60)
     }
 
     /// Changes how fast the scrubber reads.
@@ -91,6 +97,7 @@ impl Store {
         let is_replacing = self.repairs.replaced_by > self.durable();
         let damaged = open.values().map(Repair::count).sum::<usize>()
             + on_lane
+            + self.rolls.spoilt.len()
             + usize::from(is_replacing)
             + usize::from(!self.log.withheld.is_empty());
         Health {
@@ -204,6 +211,7 @@ impl Store {
 
     pub(super) fn is_under_repair(&self, name: FileName) -> bool {
         self.repairs.open.contains_key(&name)
+            || self.rolls.spoilt.contains(&name)
             || self.repairs.wrecked_tail == Some(name)
             || matches!(&self.background,
                 Some(Background::Mending(Mending::Repairing { name: it, .. })) if *it == name)
@@ -286,6 +294,10 @@ impl Store {
             FileName::Volume(number) => {
                 Some(Inspection::of_frames(name, catalog.volume(number)?.2.size))
             }
+            FileName::Roll(_) => {
+                let file = catalog.roll(name).filter(|_| !self.rolls.spoilt.contains(&name))?;
+                Some(Inspection::of_frames(name, checkpoint::file_size(file.size)))
+            }
             FileName::Draft(_) | FileName::Twin(_) => None,
         }
     }
@@ -321,6 +333,7 @@ impl Store {
         };
         if is_scrub {
             self.repairs.scrubber.finish_file();
+            self.note_shares(name.number(), inspection.shares());
         }
         if self.dir.disowned().contains(&name) {
             self.log.close_sealed_segments();
@@ -388,6 +401,11 @@ impl Store {
                 let (chunk, checksum) = (checkpoint::chunk_at(offset), unless_damaged(stored)?);
                 let spare = self.new_file_number();
                 Some(Repair::Checkpoint(CheckpointRepair::new(owner, spare, chunk, checksum)))
+            }
+            (Finding::Frame(_), FileName::Roll(_)) => {
+                self.rolls.spoilt.insert(name);
+                self.rolls.may_be_due = true;
+                None
             }
             (Finding::Frame(_), _) => {
                 let (group, after, old) =

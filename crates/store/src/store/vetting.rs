@@ -41,7 +41,10 @@ pub(super) fn is_unvetted(dir: &Dir) -> io::Result<bool> {
 }
 
 fn has_file(dir: &Dir, name: &str) -> io::Result<bool> {
-    Ok(dir.disk.list(&dir.path)?.iter().any(|it| it == name))
+    match dir.disk.open_cached(&format!("{}/{name}", dir.path)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        opened => opened.map(|_| true),
+    }
 }
 
 impl Store {

@@ -12,7 +12,10 @@ const GROUP: u64 = 1;
 
 fn open(disk: &SimDisk, opening: u64, retention_ms: Option<u64>) -> Store {
     let options = Options { opening, retention_ms, ..tiny() };
-    Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0
+    let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
+    // Stores of both layouts thus copy from each other.
+    (opening % 2 == 1).then(|| store.write_summaries());
+    store
 }
 
 /// Every tenth entry asks for a checkpoint, whose time is its index. One run needs several pieces.

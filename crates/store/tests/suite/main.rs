@@ -1,5 +1,6 @@
 //! The store, tested through its public interface.
 
+mod ages;
 mod archive;
 mod backfill;
 mod damage;
@@ -8,9 +9,11 @@ mod faults;
 mod index;
 mod log;
 mod model;
+mod pages;
 mod repair;
 mod rereading;
 mod retention;
+mod rolls;
 mod sim_disk;
 mod snapshots;
 
@@ -25,6 +28,7 @@ fn tiny() -> Options {
         segment_bytes: 2000,
         segment_entries: 8,
         retention_ms: Some(160),
+        least_rolled_items: 2,
         ..Options::default()
     }
 }

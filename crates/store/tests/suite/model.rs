@@ -1,5 +1,6 @@
 //! Random use of a store, beside a naive model that keeps everything in memory.
 
+use crate::pages::all_pages;
 use crate::{open, try_open};
 use quorate_store::{Error, Job, KEY_BYTES, Key, Run, SimDisk, Snapshot, Store, key};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -80,6 +81,8 @@ pub struct Player {
     pub disk: SimDisk,
     pub store: Store,
     rng: SmallRng,
+    /// Odd seeds play with rolls, and with committees in the archive. Even ones write what release 0.9.0 does.
+    writes_summaries: bool,
     now_ms: u64,
     model: Model,
     /// The model as of each batch.
@@ -103,8 +106,11 @@ impl View {
 impl Player {
     pub fn new(seed: u64) -> Self {
         let disk = SimDisk::new(seed);
+        let (mut store, writes_summaries) = (open(&disk), seed % 2 == 1);
+        writes_summaries.then(|| store.write_summaries());
         Self {
-            store: open(&disk),
+            store,
+            writes_summaries,
             disk,
             rng: SmallRng::seed_from_u64(seed),
             now_ms: 1,
@@ -123,6 +129,9 @@ impl Player {
         for (id, group) in (0..).zip(&self.model) {
             assert_eq!(view(&self.store, id).unwrap(), group.view(), "group {id}");
             assert_eq!(self.store.last_index(id), group.last());
+            let archive = self.store.snapshot(id).taken_as_whole();
+            let paged = (0..3).flat_map(|committee| all_pages(&archive, committee, 3, 1));
+            assert_eq!(Vec::from_iter(paged), group.view().archive, "group {id}");
         }
     }
 
@@ -160,6 +169,7 @@ impl Player {
         self.model = matching.expect("the store is as it was after some whole, recent batch");
         self.history = BTreeMap::from([(0, self.model.clone())]);
         self.store = store;
+        self.writes_summaries.then(|| self.store.write_summaries());
         Ok(())
     }
 

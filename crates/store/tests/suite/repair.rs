@@ -47,10 +47,11 @@ pub fn mend(store: &mut Store, peer: &Store) -> Result<(), Error> {
     Ok(())
 }
 
-fn disk_with_every_kind() -> SimDisk {
+fn disk_with_every_kind(has_rolls: bool) -> SimDisk {
     let has_several = |disk: &SimDisk, kind| files_ending(disk, kind).len() > 1;
     let kinds = [".log", ".checkpoint", ".archive"];
-    (0..100).map(used_disk).find(|disk| kinds.iter().all(|it| has_several(disk, it))).unwrap()
+    let mut disks = (0..100).map(used_disk).filter(|disk| has_several(disk, ".roll") == has_rolls);
+    disks.find(|disk| kinds.iter().all(|it| has_several(disk, it))).unwrap()
 }
 
 /// A disk that has been used at random, and then been idle for a while.
@@ -91,7 +92,15 @@ fn assert_sound(disk: &SimDisk, peer: &Store, what: &str) {
 
 #[test]
 fn a_flipped_bit_in_any_byte_is_repaired() {
-    let disk = disk_with_every_kind();
+    flip_each_byte(disk_with_every_kind(false));
+}
+
+#[test]
+fn a_flipped_bit_in_any_byte_of_a_store_with_rolls_is_repaired() {
+    flip_each_byte(disk_with_every_kind(true));
+}
+
+fn flip_each_byte(disk: SimDisk) {
     let (image, peer) = (disk.snapshot(), open(&copy_of(&disk)));
     for (path, size) in disk.files() {
         for byte in 0..size {
@@ -159,21 +168,24 @@ fn assert_heals_after_each_fault(
     }
 }
 
+/// One copy of each roll stays too, since the head of the tail is not whole without it.
 fn lose_all_but_the_tail(disk: &SimDisk, keeps_twins: bool) {
-    let tail = files_ending(disk, ".log").pop().unwrap();
-    let is_kept = |path: &str| path == tail || keeps_twins && path.ends_with(".twin");
+    let mut kept = Vec::from_iter(files_ending(disk, ".roll").into_iter().skip(2).step_by(3));
+    kept.extend(files_ending(disk, ".log").pop());
+    let is_kept = |path: &String| kept.contains(path) || keeps_twins && path.ends_with(".twin");
     disk.files().iter().filter(|it| !is_kept(&it.0)).for_each(|it| remove_durably(disk, &it.0));
 }
 
 #[test]
 fn a_crash_or_a_full_disk_at_any_write_only_delays_a_repair() {
     for keeps_twins in [false, true] {
-        only_delay_a_repair(keeps_twins);
+        only_delay_a_repair(keeps_twins, false);
+        only_delay_a_repair(keeps_twins, true);
     }
 }
 
-fn only_delay_a_repair(keeps_twins: bool) {
-    let disk = disk_with_every_kind();
+fn only_delay_a_repair(keeps_twins: bool, has_rolls: bool) {
+    let disk = disk_with_every_kind(has_rolls);
     let peer = open(&copy_of(&disk));
     lose_all_but_the_tail(&disk, keeps_twins);
     let image = disk.snapshot();

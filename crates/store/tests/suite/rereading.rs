@@ -1,5 +1,6 @@
 //! Every reader of the archive and the log finds the same after repairs, refills and restores.
 
+use crate::pages::all_pages;
 use crate::repair::mend;
 use crate::{DIR, entry, fill, remove_durably, tiny};
 use quorate_store::{
@@ -23,6 +24,7 @@ fn name_of(key: &Key) -> Name {
 fn open(disk: &SimDisk, opening: u64, retention_ms: Option<u64>) -> Store {
     let options = Options { opening, retention_ms, ..tiny() };
     let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
+    (opening % 2 == 1).then(|| store.write_summaries());
     let namings: &[quorate_store::Naming] = &[|key, _| Some((name_of(key), 0))];
     store.want_index(
         GROUP,
@@ -54,6 +56,10 @@ fn assert_reads(
     let records = archived.iter().map(|(key, (_, value))| (*key, value.clone()));
     let scanned = snapshot.scan(&[0; KEY_BYTES], &[u8::MAX; KEY_BYTES], usize::MAX).unwrap();
     assert!(records.clone().eq(scanned), "{what}: a scan");
+    let committees = BTreeSet::from_iter(archived.keys().map(|key| *key.first_chunk().unwrap()));
+    let paged =
+        committees.into_iter().flat_map(|it| all_pages(&snapshot, u32::from_be_bytes(it), 50, 2));
+    assert!(records.clone().eq(paged), "{what}: the pages");
     for (key, value) in records {
         assert_eq!(snapshot.get(&key).unwrap().as_ref(), Some(&value), "{what}: a lookup");
         let hit =
