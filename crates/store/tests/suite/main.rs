@@ -29,6 +29,7 @@ fn tiny() -> Options {
         segment_entries: 8,
         retention_ms: Some(160),
         least_rolled_items: 2,
+        volume_runs: 4,
         ..Options::default()
     }
 }
