@@ -12,6 +12,8 @@ use quorate_protocol::{Millis, NodeId, checked};
 use quorate_server::AccessList;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::Path;
 
 pub const MANIFEST: &str = "backup.json";
@@ -54,8 +56,12 @@ pub struct Manifest {
 impl Manifest {
     pub fn load(dir: &Path) -> Result<Self> {
         let path = dir.join(MANIFEST);
-        let text = quorate_keys::read_text(&path)?;
-        Self::parse(&text).with_context(|| path.display().to_string())
+        // It has no limit but its own size, since years of files take more than any other text may.
+        let read = || {
+            let file = File::open(&path)?;
+            Self::parse(&io::read_to_string((&file).take(file.metadata()?.len()))?)
+        };
+        read().with_context(|| path.display().to_string())
     }
 
     fn parse(text: &str) -> Result<Self> {
