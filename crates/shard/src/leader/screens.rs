@@ -15,6 +15,8 @@ use quorate_protocol::Request;
 /// Of each kind. Past it, the payer with most loses some.
 const MAX_WAITING: usize = 20_000;
 const GLANCES_PER_BATCH: usize = 1024;
+/// The disk fetches the index's pages for this many opens ahead, so that a cold index is read side by side.
+const PREFETCHED_OPENS: usize = 32;
 const LOOKS_PER_BATCH: usize = 4;
 /// How soon an index that is not ready is asked again.
 const RETRY_MS: u64 = 20;
@@ -37,7 +39,13 @@ pub struct Screen {
 impl Screen {
     /// Blocks on the disk.
     pub fn run(&mut self, archive: &impl ArchiveReader) {
+        let keys = Vec::from_iter(self.opens.iter().map(|(.., key)| *key));
+        let prefetch = |key: &Digest| {
+            [*key, alias_of(*key)].iter().for_each(|key| archive.prefetch_reference(key));
+        };
+        keys.iter().take(PREFETCHED_OPENS).for_each(prefetch);
         for (nth, (pending, slot, own)) in self.opens.iter_mut().enumerate() {
+            keys.get(nth + PREFETCHED_OPENS).into_iter().for_each(prefetch);
             let mut screen = |key: &Digest| match self.screening.glance(key, archive) {
                 Ok(Screened::No) if self.looks > 0 => {
                     self.looks -= 1;

@@ -32,6 +32,9 @@ const WINNERS_SEARCHED: usize = 64;
 /// Takes a record with its key.
 pub type VisitRecord<'a> = dyn FnMut(Slot, Id, &[u8]) + 'a;
 
+/// Records with their ids.
+pub(super) type Records = Vec<(Id, Vec<u8>)>;
+
 /// The node's disk, as a [`Lookup`] reads it. It must hold what every checkpoint before the lookup
 /// archived, and may hold more. One that is still copying its history fails, and never says that
 /// there is nothing.
@@ -45,6 +48,20 @@ pub trait ArchiveReader {
         after: Option<&Id>,
         limit: usize,
     ) -> Result<Vec<(Id, Vec<u8>)>, Failure>;
+    /// The same for a page of history, which may end early so that it reads little. Also returns the id
+    /// up to which the records are complete, unless no more follow. That may be no item's.
+    fn archived_page(
+        &self,
+        slot: Slot,
+        after: Option<&Id>,
+        limit: usize,
+    ) -> Result<(Records, Option<Id>), Failure> {
+        let records = self.archived_after(slot, after, limit)?;
+        let end = records.last().filter(|_| records.len() == limit).map(|(id, _)| *id);
+        Ok((records, end))
+    }
+    /// Hints that the index is about to be asked for this key.
+    fn prefetch_reference(&self, _key: &Digest) {}
     /// The records where the latest archived decision with this [reference](super::reference_in) would
     /// be. It fails unless it can speak for all the checkpoints up to the entry `through`.
     fn referenced(
