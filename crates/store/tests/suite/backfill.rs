@@ -11,7 +11,9 @@ use std::sync::Arc;
 const GROUP: u64 = 1;
 
 fn open(disk: &SimDisk, opening: u64, retention_ms: Option<u64>) -> Store {
-    let options = Options { opening, retention_ms, ..tiny() };
+    // The third store's volumes fill up, and so end with a summary. The others' stay open.
+    let volume_runs = if opening == 3 { 4 } else { Options::default().volume_runs };
+    let options = Options { opening, retention_ms, volume_runs, ..tiny() };
     let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
     // Stores of both layouts thus copy from each other.
     (opening % 2 == 1).then(|| store.write_summaries());
