@@ -29,4 +29,7 @@ pub mod since {
 
     /// Holds are records in the ledger, and no salvage has to guess them.
     pub const RECORDED_HOLDS: Level = 8;
+
+    /// Stores keep their long lists in rolls, and archive files list their committees.
+    pub const STORE_SUMMARIES: Level = 8;
 }

@@ -165,6 +165,17 @@ impl<A: ArchiveReader> ArchiveReader for Visible<'_, A> {
         }
     }
 
+    fn archived_page(
+        &self,
+        slot: Slot,
+        after: Option<&Id>,
+        limit: usize,
+    ) -> Result<(super::lookup::Records, Option<Id>), Failure> {
+        let (mut records, end) = self.0.archived_page(slot, after, limit)?;
+        records.retain(|(id, record)| !self.1.hide(id, record));
+        Ok((records, end))
+    }
+
     fn referenced(
         &self,
         slot: Slot,
