@@ -288,7 +288,8 @@ oneofs! {
         AllowFatalZone { from_version, change }
         Drain { nodes, made_ms, until_ms }
         RaiseLevel { level }
-        WriteOffByKey { nodes, keys }
+        WriteOffByKey { nodes, keys },
+        not Intent
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,

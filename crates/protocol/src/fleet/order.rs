@@ -46,6 +46,18 @@ pub enum Order {
     /// A write-off, with the present keys of those of `nodes` that have been revived or rekeyed. So it
     /// cannot hit a later holder of a number. It needs level 7.
     WriteOffByKey { nodes: Vec<NodeId>, keys: Vec<PublicKey> },
+    /// A step by which nodes agree on a write-off or a revival. It has no effect, and no client can send it.
+    /// It holds the fields of the [intended](Order::intended) order, is stored with that one's signatures,
+    /// and needs level 8.
+    #[serde(skip_deserializing)]
+    #[schemars(skip)]
+    Intent {
+        turn: u32,
+        round: u32,
+        written_off: Vec<NodeId>,
+        revived: Vec<Node>,
+        keys: Vec<PublicKey>,
+    },
 }
 
 impl Order {
@@ -68,6 +80,7 @@ impl Order {
             | Self::AllowFatalZone { .. }
             | Self::Drain { .. }
             | Self::RaiseLevel { .. }
+            | Self::Intent { .. }
             | Self::CloseProving {} => None,
         }
     }
@@ -79,6 +92,29 @@ impl Order {
             Self::Revive { nodes, .. } => nodes.iter().map(|node| node.id).collect(),
             _ => Vec::new(),
         }
+    }
+
+    /// The intent of this order, if it is a write-off or a revival.
+    pub fn intent(&self, turn: u32, round: u32) -> Option<Self> {
+        let (written_off, revived, keys) = match self.clone() {
+            Self::WriteOff { nodes } => (nodes, Vec::new(), Vec::new()),
+            Self::WriteOffByKey { nodes, keys } => (nodes, Vec::new(), keys),
+            Self::Revive { nodes, replaces } => (Vec::new(), nodes, replaces),
+            _ => return None,
+        };
+        Some(Self::Intent { turn, round, written_off, revived, keys })
+    }
+
+    /// The order of which this is an intent.
+    pub fn intended(&self) -> Option<Self> {
+        let Self::Intent { written_off: nodes, revived, keys, .. } = self.clone() else {
+            return None;
+        };
+        Some(match (revived.is_empty(), keys.is_empty()) {
+            (false, _) => Self::Revive { nodes: revived, replaces: keys },
+            (true, false) => Self::WriteOffByKey { nodes, keys },
+            (true, true) => Self::WriteOff { nodes },
+        })
     }
 
     /// The order that lets this change of roster leave a fatal zone.
@@ -112,6 +148,7 @@ impl Order {
                 nodes.len()
             }
             Self::WriteOffByKey { .. } => return Err(FleetError::KeysOfWriteOff),
+            Self::Intent { .. } => return Err(FleetError::NoOrder),
             Self::SetRetention { retention_ms, .. } => return check_retention(*retention_ms),
             Self::SetLimits { limits, .. } => return check_limits(limits),
             Self::CloseProving {} | Self::AllowFatalZone { .. } | Self::RaiseLevel { .. } => {
@@ -162,6 +199,13 @@ impl Order {
             Self::WriteOffByKey { nodes, keys } => {
                 to.number(12u8).list(nodes, id).list(keys, |to, key| to.key(key))
             }
+            Self::Intent { turn, round, written_off, revived, keys } => to
+                .number(13u8)
+                .number(*turn)
+                .number(*round)
+                .list(written_off, id)
+                .list(revived, |to, node| node.write(to))
+                .list(keys, |to, key| to.key(key)),
         }
     }
 }

@@ -196,6 +196,7 @@ pub fn order(order: &Order) -> String {
         }
         Order::RaiseLevel { level } => format!("finish the upgrade to level {level}"),
         Order::CloseProving {} => "close proving".into(),
+        Order::Intent { .. } => "agree on another order".into(),
         Order::SetLimits { from_version, .. } => {
             format!("set the limits, from roster version {from_version}")
         }
@@ -239,6 +240,7 @@ fn consequences(order: &Order) -> String {
         Order::SetLimits { limits, .. } => table(limits.named().into_iter().map(|(name, it)| [name.into(), it.to_string()])),
         Order::RaiseLevel { .. } => "This is final. No node can run the earlier release again.".into(),
         Order::CloseProving {} => "This is final. An epoch that the restore lost, and that nobody has proved, stays lost.".into(),
+        Order::Intent { .. } => "No node takes this from a client.".into(),
         Order::SetRetention { .. } => "Nothing more is deleted.".into(),
     })
 }
