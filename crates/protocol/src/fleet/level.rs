@@ -27,6 +27,9 @@ pub const TRIAL_LEVEL: Level = 200;
 pub mod since {
     use super::Level;
 
+    /// A watch's cursor has a hash of the events up to it.
+    pub const HASHED_CURSORS: Level = 8;
+
     /// Holds are records in the ledger, and no salvage has to guess them.
     pub const RECORDED_HOLDS: Level = 8;
 
