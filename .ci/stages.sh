@@ -12,10 +12,10 @@ stage() {
     local name=$1
     shift
     (
-        status=0 began=$SECONDS
-        "$@" </dev/null >"$logs/$name.log" 2>&1 || status=$?
+        status=0 TIMEFORMAT='%0R s, with %0U s of user CPU'
+        { time "$@" </dev/null >"$logs/$name.log" 2>&1; } 2>"$logs/$name.time" || status=$?
         verdict=$([ $status = 0 ] && echo passed || echo FAILED)
-        echo "$verdict: $name, in $((SECONDS - began)) s ($logs/$name.log)" | tee "$logs/$name.verdict"
+        echo "$verdict: $name, in $(tail -n 1 "$logs/$name.time") ($logs/$name.log)" | tee "$logs/$name.verdict"
         exit $status
     ) &
     names+=("$name")

@@ -1,7 +1,6 @@
 //! The bench and the checker, against real node processes.
 
 use serde_json::{Value, json};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Output};
 use std::sync::Mutex;
@@ -53,15 +52,7 @@ fn holds_a_scratch_cluster(dir: &Path) -> bool {
 fn in_turn(queue: &Mutex<()>, test: impl FnOnce(&Path)) {
     let _turn = queue.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
     let dir = TempDir::new().unwrap();
-    share_the_cursor_of_ports(dir.path());
     test(dir.path());
-}
-
-/// It lies in `TMPDIR`. With one of its own, a run could take the port of a node that another has killed.
-fn share_the_cursor_of_ports(dir: &Path) {
-    quorate_cluster::reserve_ports(1).unwrap();
-    let name = format!("quorate-ports-{}", dir.metadata().unwrap().uid());
-    std::fs::hard_link(std::env::temp_dir().join(&name), dir.join(name)).unwrap();
 }
 
 #[test]

@@ -22,10 +22,6 @@ fn the_guide_is_true() {
     );
 }
 
-/// It must still take its ports from the cursor that the other tests' clusters share.
-const IN_ITS_OWN_FOLDER: &str =
-    r#"ports=${TMPDIR:-/tmp}/quorate-ports-$(id -u); touch "$ports" && ln "$ports" . && TMPDIR=."#;
-
 /// `story` has a line that ends in `pids 1, 2, ...`.
 fn assert_cleaned_up(desk: &Desk, story: &str) {
     let pids = story.lines().find_map(|line| line.split_once("pids ")).expect(story).1;
@@ -39,7 +35,7 @@ fn assert_cleaned_up(desk: &Desk, story: &str) {
 #[test]
 fn the_demo_tells_its_story_and_cleans_up() {
     let desk = Desk::new();
-    let story = desk.ok(&format!("{IN_ITS_OWN_FOLDER} quorate demo"));
+    let story = desk.ok("TMPDIR=. quorate demo");
     for line in ["executed as epoch 2", "stale: names epoch 1", "kill -9", "verified: approved by"]
     {
         assert!(story.contains(line), "{line:?} is not in:\n{story}");
@@ -50,11 +46,8 @@ fn the_demo_tells_its_story_and_cleans_up() {
 #[test]
 fn an_interrupted_demo_cleans_up() {
     let desk = Desk::new();
-    let mut demo = desk
-        .shell(&format!("{IN_ITS_OWN_FOLDER} exec quorate demo --pause 1s"))
-        .stdout(Stdio::piped())
-        .spawn()
-        .unwrap();
+    let mut demo =
+        desk.shell("TMPDIR=. exec quorate demo --pause 1s").stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
     let started = lines.find(|line| line.contains("pids ")).unwrap();
     desk.ok(&format!("kill -INT {}", demo.id()));
