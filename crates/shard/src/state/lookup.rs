@@ -315,13 +315,13 @@ impl Lookup {
             );
         let may_hold = |it: &LostHistory| it.ids.is_none_or(|it| self.recall.may_be_among(it, id));
         let loss = archive.lost().filter(may_hold).map(|_| Refusal::Interrupted);
-        let loss = if planted!("lost-history-is-denied") { None } else { loss };
         // The retention comes first, since it also takes what was decided after the loss.
         let is_whole = loss.as_ref().map_or_else(|| self.recall.is_whole_in(archive), |_| Ok(true));
         let ignorance = match is_whole {
             Ok(is_whole) => self.recall.ignorance(id, is_whole),
             Err(unreadable) => return unreadable,
         };
+        let loss = if planted!("lost-history-is-denied") { None } else { loss };
         let ignorance = ignorance.or(loss).filter(|_| !is_sure);
         ignorance.map_or_else(|| otherwise.clone(), Failure::from)
     }
