@@ -11,8 +11,10 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-/// A process that was killed a moment ago may still be exiting.
+/// A node that has just taken a signal needs a moment to show that it is stopping.
 const EXIT_GRACE: Duration = Duration::from_millis(500);
+/// No node takes this long to stop, unless its disk hangs.
+const EXIT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The arguments of `quorate cluster`.
 #[derive(clap::Args)]
@@ -358,10 +360,14 @@ fn start(cluster: &LocalCluster, ids: &[NodeId], data_root: Option<&Path>) -> Re
     data_root.map_or(Ok(()), |root| cluster.set_data_root(root))?;
     let ids = if ids.is_empty() { cluster.ids() } else { ids.into() };
     let grace = Instant::now() + EXIT_GRACE;
-    for process in ids.iter().map(|id| cluster.process(*id)) {
+    for &id in &ids {
+        let process = cluster.process(id);
         if let Some(pid) = process.pid() {
             process.wait_for_exit(pid, grace);
         }
+        process.let_end(grace + EXIT_PATIENCE)?;
+        // This waits for an ending node to let go of its data. The new one refuses data that another uses.
+        process.runs_elsewhere(&cluster.node(id)?.data_dir);
     }
     cluster.start_together(&ids)
 }

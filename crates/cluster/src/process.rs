@@ -5,7 +5,7 @@
 //! The starter and the node both write the pid, since either may be killed first.
 
 use crate::files::{NODE_CONFIG, NODE_LOG, NODE_PID};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::ffi::OsString;
 use std::fs::{File, TryLockError};
@@ -102,6 +102,21 @@ impl Process {
         true
     }
 
+    /// Returns once the node has exited, if it is on its way out. Otherwise it would pass for one that runs.
+    pub fn let_end(&self, deadline: Instant) -> Result<()> {
+        if let Some(pid) = self.pid().filter(|pid| is_ending(*pid)) {
+            // A paused node acts on no signal but a kill.
+            self.signal(Signal::CONT)?;
+            let has_ended = self.wait_for_exit(pid, deadline);
+            ensure!(
+                has_ended,
+                "process {pid} of {} is ending, but has not exited",
+                self.dir.display()
+            );
+        }
+        Ok(())
+    }
+
     /// Whether something that we did not start, such as a service, goes on using the node's data.
     pub fn runs_elsewhere(&self, data_dir: &Path) -> bool {
         // A node that is ending lets go of its pid file before its data.
@@ -123,6 +138,24 @@ impl Process {
         let lines: Vec<_> = log.lines().filter(|line| !line.is_empty()).collect();
         lines[lines.len().saturating_sub(LINES)..].join("\n")
     }
+}
+
+/// Whether the process is dead, has a signal waiting that ends it, or has taken such a signal.
+///
+/// A node names one of its threads `stopping` when it takes one. See `proc_pid_status(5)` for the fields.
+fn is_ending(pid: Pid) -> bool {
+    let fatal = [Signal::KILL, Signal::TERM, Signal::INT].map(|it| 1 << (it.as_raw() - 1));
+    let shows_it = |line: &str| match line.split_once(":\t") {
+        Some(("Name", name)) => name == "stopping",
+        Some(("State", state)) => state.starts_with('Z'),
+        Some(("ShdPnd", waiting)) => {
+            u64::from_str_radix(waiting, 16).is_ok_and(|all| fatal.iter().any(|it| all & it != 0))
+        }
+        _ => false,
+    };
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut statuses = threads.flat_map(|it| std::fs::read_to_string(it.path().join("status")));
+    statuses.any(|status| status.lines().any(shows_it))
 }
 
 fn is_locked(path: &Path) -> bool {
@@ -149,6 +182,20 @@ fn claim(pid_file: &File) -> std::io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_process_is_ending_from_the_moment_of_a_fatal_signal() {
+        for signal in [Signal::KILL, Signal::TERM] {
+            let mut child = Command::new("sleep").arg("600").spawn().unwrap();
+            let pid = Pid::from_child(&child);
+            kill_process(pid, Signal::STOP).unwrap();
+            waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+            assert!(!is_ending(pid));
+            kill_process(pid, signal).unwrap();
+            assert!(is_ending(pid));
+            child.kill().and_then(|()| child.wait()).unwrap();
+        }
+    }
 
     #[test]
     fn a_pid_left_by_an_earlier_boot_is_not_signalled() {

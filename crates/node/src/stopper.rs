@@ -23,6 +23,8 @@ pub fn start(patience: Duration) -> io::Result<()> {
     drop(entered);
     std::thread::Builder::new().name("stopper".into()).spawn(move || {
         runtime.block_on(either(stop));
+        // `quorate cluster start` looks for this name, and then waits for the process to end.
+        _ = rustix::thread::set_name(c"stopping");
         std::thread::sleep(patience);
         std::process::exit(1)
     })?;

@@ -89,3 +89,19 @@ fn a_fleet_founded_from_a_file_demands_its_token_and_takes_new_machines() {
     assert!(cluster("prepare --dir out more.toml", network.dir.path()).contains("nodes [3]"));
     assert!(network.dir.path().join("out/machines/127.0.0.1/nodes/3/node.key").exists());
 }
+
+/// Node 0 takes ten seconds to stop, since its shards cannot do without it while node 1 is down.
+#[test]
+fn start_waits_for_a_node_that_is_still_stopping_and_starts_it_again() {
+    let network = Network::up(3, 3);
+    network.kill([1]);
+    for signals in ["kill -TERM $0", "kill -STOP $0; kill -TERM $0", "kill -KILL $0"] {
+        network.cluster.wait_until_serving(crate::harness::PATIENCE).unwrap();
+        let old = network.cluster.pid(0).unwrap();
+        let script = format!("{signals}; \"$1\" cluster start --dir . 0");
+        run("sh", &["-ec", &script, &old.to_string(), BINARY], network.dir.path());
+        assert!(network.cluster.pid(0).is_some_and(|new| new != old), "after {signals}");
+        network.heal();
+        network.kill([1]);
+    }
+}
