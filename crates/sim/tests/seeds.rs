@@ -29,6 +29,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("dates", "early Loss Restart Retention"),
     ("readers", "losses withheld"),
     ("runs", "wrong_clocks_at_losses replaced_leaders_woken bare_majorities unmounted_shards"),
+    ("verdicts", "Own Empty Older Another"),
     ("upsets", "Restart Loss FleetLoss Clocks SplitClocks"),
 ];
 

@@ -1,0 +1,87 @@
+//! A machine's disk, what lies under its mount point, and the token that its list of peers names.
+//!
+//! The verdicts and the tokens come from [`quorate_core::directory`], as a real node's do.
+
+use crate::World;
+use quorate_core::Data;
+use quorate_core::directory::{Contents, Found, Listed, Token, Verdict, judge};
+use quorate_protocol::NodeId;
+use quorate_store::SimImage;
+use rand::Rng;
+
+pub(super) struct Mounts {
+    id: NodeId,
+    named: Token,
+    /// The marks of the directory that the node sees.
+    shown: Found,
+    /// The other directory, which has no image until a node has written to it.
+    hidden: (Found, Option<SimImage>),
+    is_blank: bool,
+}
+
+fn directory(contents: Contents, token: Option<Token>) -> Found {
+    let tokens = token.into_iter().collect();
+    Found { contents, tokens, has_missed_a_move: false, is_trusted: false }
+}
+
+impl Mounts {
+    /// The node runs on its disk, and its mount point is empty.
+    pub fn new(id: NodeId) -> Self {
+        let named = Token::next(None, &[].into(), id.into());
+        let shown = directory(Contents::Ledgers, Some(named.clone()));
+        Self { id, named, shown, hidden: (directory(Contents::Lost, None), None), is_blank: false }
+    }
+
+    /// Mounts or unmounts the disk of a stopped node.
+    pub fn switch(&mut self, world: &mut World) {
+        let disk = &world.machine(self.id).disk;
+        match self.hidden.1.replace(disk.snapshot()) {
+            Some(image) => disk.restore(&image),
+            None => disk.wipe(),
+        }
+        std::mem::swap(&mut self.shown, &mut self.hidden.0);
+    }
+
+    /// Leaves the original under the mount point, as a move to a new disk does.
+    pub fn copy_to_mount_point(&mut self, world: &mut World) {
+        self.hidden = (self.shown.clone(), Some(world.machine(self.id).disk.snapshot()));
+    }
+
+    /// Starts a stopped node. Some starts crash first, at any step of their renewal.
+    pub fn start(&mut self, world: &mut World) -> Verdict {
+        loop {
+            let verdict = judge(&Listed::Token(self.named.clone()), &self.shown);
+            let steps = if world.rng.random_bool(0.3) { world.rng.random_range(1..3) } else { 3 };
+            if verdict.counts() {
+                self.renew(world, steps);
+            }
+            if steps == 3 {
+                self.is_blank = !verdict.counts();
+                world.machine(self.id).data = if self.is_blank { Data::Blank } else { Data::Own };
+                world.start(self.id);
+                return verdict;
+            }
+        }
+    }
+
+    /// Only a start reads the marks, so they can take note of a catch-up this late.
+    pub fn kill(&mut self, world: &mut World) {
+        world.kill(self.id);
+        if self.is_blank && world.machine(self.id).data == Data::Own {
+            (self.is_blank, self.shown.contents) = (false, Contents::Ledgers);
+            let steps = world.rng.random_range(2..=3);
+            self.renew(world, steps);
+        }
+    }
+
+    fn renew(&mut self, world: &mut World, steps: u8) {
+        let token = Token::next(Some(&self.named), &self.shown.tokens, world.rng.random());
+        self.shown.tokens.insert(token.clone());
+        if steps > 1 {
+            self.named = token;
+        }
+        if steps > 2 {
+            self.shown.tokens.retain(|it| *it == self.named);
+        }
+    }
+}
