@@ -33,6 +33,9 @@ pub mod since {
     /// Holds are records in the ledger, and no salvage has to guess them.
     pub const RECORDED_HOLDS: Level = 8;
 
+    /// Nodes agree on each write-off and revival before it is in force.
+    pub const AGREED_GIVE_UPS: Level = 8;
+
     /// Stores keep their long lists in rolls, and archive files list their committees.
     pub const STORE_SUMMARIES: Level = 8;
 }
