@@ -32,6 +32,11 @@ class Request:
     reader: str = ""
 
 
+def attestation_of(committee: str, rng: Random) -> Request:
+    query = {"nonce": rng.randbytes(16).hex(), "committees": committee}
+    return Request("attestation", committee, "", query)
+
+
 class Client:
     def __init__(
         self, surfaces: Surfaces, urls: dict[int, str], recorder: Recorder, rng: Random

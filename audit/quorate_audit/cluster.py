@@ -72,6 +72,7 @@ class Cluster:
         self._directory = directory
         self._status: Json = {"nodes": []}
         self._node_keys: set[str] = set()
+        self._restores: set[str] = set()
         self._gone: set[int] = set()
 
     async def found(self, network: Network) -> Messages:
@@ -99,7 +100,9 @@ class Cluster:
         return messages
 
     def trust(self) -> Trust:
-        return Trust(self._status["network"], sorted(self._node_keys), self._status["shards"])
+        self._restores.update(filter(None, [self.access.restore]))
+        keys, restores = sorted(self._node_keys), sorted(self._restores)
+        return Trust(self._status["network"], keys, self._status["shards"], restores=restores)
 
     async def manage(self, verb: str, *arguments: object) -> None:
         await self.quorate("cluster", verb, "--dir", self._directory, *arguments)

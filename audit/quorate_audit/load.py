@@ -6,7 +6,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from random import Random
 
 from . import wire
-from .client import Client, Request
+from .client import Client, Request, attestation_of
 from .committee import Committee
 from .readers import Readers
 from .record import Call
@@ -144,6 +144,7 @@ class Load:
         last_links = {"from": max(1, committee.live["number"] - 1)}
         weights, requests = zip(
             (10, Request("epoch", name)),
+            (3, attestation_of(name, self._rng)),
             (3, _read_of(recent)),
             (2, recent),
             (2, Request("pending", name, "", {"limit": PAGE})),

@@ -212,6 +212,18 @@ def certificate_is_valid(certificate: Json, captured: Json, trust: Trust) -> boo
     )
 
 
+def attestation_is_valid(attestation: Json, nonce: str, trust: Trust) -> bool:
+    return (
+        attestation["nonce"] == nonce
+        and attestation["fleet"] in (trust.network, *trust.restores)
+        and _is_receipt(attestation["receipt"], wire.attestation_message(attestation), trust)
+    )
+
+
+def listing_is_valid(listing: Json, trust: Trust) -> bool:
+    return _is_receipt(listing["receipt"], wire.listing_message(listing, trust.network), trust)
+
+
 def may_open(epoch: Json, key: str) -> bool:
     return any(each["key"] == key and each["may_open"] for each in epoch["config"]["members"])
 

@@ -88,6 +88,8 @@ def _request(call: Call) -> Json:
     match call.kind:
         case "epoch":
             return {"committee": named}
+        case "attestation":
+            return {"attest": given | {"committees": [call.committee]}}
         case "reports":
             return {"reports": named}
         case "epochs":

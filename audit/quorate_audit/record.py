@@ -88,6 +88,8 @@ class Trust:
     shards: int
     clock_lead_s: float = 0.0
     """How far the nodes' clocks may be ahead of the check's, as its user measured them."""
+    restores: list[str] = field(default_factory=list)
+    """The ids by which the fleet has gone since it was restored."""
 
 
 @dataclass(slots=True)

@@ -33,6 +33,7 @@ _WRITES = {
 _READS = {
     "epochs": "committees",
     "epoch": "committees/{committee}",
+    "attestation": "attestation",
     "chain": "committees/{committee}/chain",
     "decision": "committees/{committee}/decisions/{item}",
     "certificate": "committees/{committee}/decisions/{item}/certificate",

@@ -6,7 +6,7 @@ from dataclasses import replace
 from itertools import product
 
 from . import configs, junk, wire
-from .client import Request
+from .client import Request, attestation_of
 from .committee import Committee
 from .record import TENANT_PREFIX, Call, Credentials, Crowding, now
 from .signing import LONG_LIFE_MS, Keyring
@@ -157,6 +157,7 @@ def _reads(stage: Stage, committee: Committee, item: str, key: str) -> list[Requ
     key = key or committee.some_keys()[0]
     return [
         Request("epoch", name),
+        attestation_of(name, stage.rng),
         Request("chain", name, "", {"from": 1, "limit": 1}),
         *(Request(kind, name, item) for kind in ("decision", "certificate", "proposal")),
         *(Request(kind, name, "", {"limit": 3}) for kind in ("pending", "history")),

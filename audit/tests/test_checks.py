@@ -7,6 +7,7 @@ from lies import (  # noqa: F401
     LIES,
     Lie,
     alarms,
+    attestations,
     backups,
     core,
     named_rules,
@@ -66,6 +67,10 @@ def test_a_loss_may_hold_references_until_their_committee_rotates() -> None:
 
 def test_a_stream_may_begin_with_old_news_that_it_then_corrects() -> None:
     assert Rule.VOTE_KEPT not in told("crashes", core.begin_a_stream_with_old_news)
+
+
+def test_a_true_attestation_breaks_nothing() -> None:
+    assert told("crashes", attestations.attest_truly) == set()
 
 
 def test_a_true_watch_breaks_nothing() -> None:

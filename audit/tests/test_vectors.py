@@ -14,6 +14,21 @@ VECTORS, RULES = (
     for name in ("reports.json", "rules.json")
 )
 ENVELOPES = json.loads((Path(__file__).parents[2] / "vectors" / "envelopes.json").read_text())
+SIGNED = json.loads((Path(__file__).parents[2] / "vectors" / "signed-reads.json").read_text())
+
+
+@pytest.mark.parametrize("case", SIGNED["attestations"], ids=lambda case: case["what"])
+def test_an_attestation_gets_its_verdict(case: Json) -> None:
+    present = [key for key in SIGNED["trust"]["nodes"] if key not in SIGNED["retired"]]
+    trust, attestation = Trust(SIGNED["trust"]["network"], present, 1), case["attestation"]
+    assert wire.attestation_message(attestation).hex() == case["message"]
+    assert proofs.attestation_is_valid(attestation, SIGNED["nonce"], trust) == case["valid"]
+
+
+def test_listings_have_their_messages() -> None:
+    for case in SIGNED["exports"]:
+        messages = [wire.listing_message(it, SIGNED["trust"]["network"]) for it in case["listings"]]
+        assert [each.hex() for each in messages] == case["messages"]
 
 
 def test_epochs_have_their_hashes() -> None:

@@ -14,6 +14,7 @@ from ..record import (
 from . import (
     access,
     alarms,
+    attestations,
     backups,
     clearances,
     crowding,
@@ -55,6 +56,7 @@ def check(record: Record, findings: Findings) -> None:
         module.check(history, findings)
     alarms.check(history, findings)
     clearances.check(history, findings)
+    attestations.check(history, findings)
     for wait in record.waits:
         findings.expect(Rule.SERVICE, wait.happened, wait)
     findings.close_record(record.faults)

@@ -78,6 +78,9 @@ def _of_reply(call: Call, reply: Json) -> Iterator[Claim]:
         case "epoch" | "found":
             content, live = wire.epoch_of_read(reply), call.kind == "epoch"
             yield EpochClaim(call, call.committee, reply["epoch"], reply["hash"], content, live)
+        case "attestation":
+            for each in reply["committees"]:
+                yield EpochClaim(call, each["committee"], each["epoch"], each["hash"], live=True)
         case "epochs":
             ours = (
                 epoch for epoch in reply["epochs"] if epoch["committee"].startswith(NAME_PREFIX)

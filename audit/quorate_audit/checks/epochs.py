@@ -39,7 +39,8 @@ def check(history: History, findings: Findings) -> None:
 
 
 def _check_fresh(history: History, findings: Findings, claim: EpochClaim) -> None:
-    rules = {"epoch": Rule.FRESH_READ, "chain": Rule.FRESH_READ, "epochs": Rule.FRESH_LIST}
+    rules = dict.fromkeys(("epoch", "attestation", "chain"), Rule.FRESH_READ)
+    rules["epochs"] = Rule.FRESH_LIST
     shown, proof = history.shown_before(claim.committee, claim.call.sent)
     rule = rules.get(claim.call.kind, Rule.FRESH_VERDICT)
     findings.expect(rule, claim.number >= shown, claim.call, proof)

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from math import inf
 
-from .. import wire
+from .. import proofs, wire
 from ..record import HELD, Execution, Export, Upset
 from .history import History, Item
 from .rules import Findings, Rule
@@ -102,10 +102,15 @@ def _check_stopped(
 def _check_export(history: History, findings: Findings, export: Export) -> None:
     certificates = (line for line in export.lines if "open" in line)
     outcomes = {wire.decision_id(each["open"]["body"]): each["outcome"] for each in certificates}
+    listings = [line["listing"] for line in export.lines if "listing" in line]
+    valid = (each for each in listings if proofs.listing_is_valid(each, history.record.trust))
+    # The samples are older than the lists. In a run, `quorate verify` has demanded one.
+    listed = {row["id"] for each in valid for row in each["decisions"]} if listings else outcomes
     for item in history.items_of[export.committee]:
         born, ended = item.acknowledged, item.ended
         if item.is_decision and born and born.call.received < export.start:
             allowed = {ended.outcome} if ended else set()
             if (ended.call.received if ended else inf) > export.start:
                 allowed.add("open")
-            findings.expect(Rule.EXPORT, outcomes.get(item.id) in allowed, born.call)
+            is_there = outcomes.get(item.id) in allowed and item.id in listed
+            findings.expect(Rule.EXPORT, is_there, born.call)

@@ -90,6 +90,7 @@ class Rule(Enum):
     ENACTED_WHOLE = "T", "A proposal that brings its approvals executes, or leaves no trace"
     STOP_PROOF = "T", "The links of a freeze by reports, and of its thaw, verify"
     HELD_IN_READ = "S", "After a freeze or revocation, no read, list or reply to a write says clear"
+    ATTESTATION = "S", "An attestation answers its own nonce, under the signature of a node"
     HELD_IN_WAIT = "S", "Nor does a wait, even one that began before"
     HELD_IN_FEED = "S", "Nor does a page of the feed, or its stream"
     HELD_PROOF = "S", "Once a key is revoked, a held approval has no bare proof or certificate"
@@ -126,7 +127,7 @@ class Rule(Enum):
     CHAIN_PROOF = "Proofs", "Every link and chain receipt verifies"
     CERTIFICATE = "Proofs", "Every certificate verifies"
     FEED_PROOF = "Proofs", "So does every proof in the feed"
-    EXPORT = "Proofs", "An audit export holds every decision, with its outcome"
+    EXPORT = "Proofs", "An audit export holds every decision and outcome, as its list does"
     SERVICE = "Service", "What should go on does, and the fleet recovers, each within 45 s"
 
     @property
