@@ -4,6 +4,7 @@ import json
 from functools import partial
 from http.server import BaseHTTPRequestHandler
 from unittest.mock import patch
+from urllib.parse import parse_qs
 
 JSON = {"Content-Type": "application/json"}
 BUSY = {"error": "unknown", "code": "busy", "message": "busy", "details": {}}
@@ -61,6 +62,17 @@ def script(proxy, route, *steps):
             return answer
         step = steps.pop(0) if len(steps) > 1 else steps[0]
         return step(answer) if callable(step) else step
+
+    proxy.alter = alter
+
+
+def silence(proxy, committee):
+    """Loses every answer to a read of this committee, signed or not."""
+
+    def alter(path, answer):
+        route, _, query = path.partition("?")
+        attested = ",".join(parse_qs(query).get("committees", [])).split(",")
+        return None if route.endswith(committee.name) or committee.name in attested else answer
 
     proxy.alter = alter
 

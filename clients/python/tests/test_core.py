@@ -5,7 +5,7 @@ import itertools
 from contextlib import closing, suppress
 
 import pytest
-from proxy import hurried
+from proxy import hurried, silence
 from test_holds import Payer, approve
 
 from quorate import Client, Config, Invalid, Member, Refused, Unknown, shard_of
@@ -36,7 +36,7 @@ def test_a_committee_that_does_not_answer_keeps_no_other_waiting(
     approve(committee, b"rent", alice, carol)
     approve(other, b"wages", alice)
     payer = Payer(proxy.client, prefix=committee.name, pinned=[proxied, other])
-    proxy.alter = lambda path, answer: None if path.endswith(committee.name) else answer
+    silence(proxy, committee)
     told = []
     for _ in range(20):
         with hurried(proxy), suppress(Unknown):

@@ -5,7 +5,7 @@ import itertools
 import pytest
 from conftest import REPOSITORY
 from msgspec.structs import replace
-from proxy import hurried
+from proxy import hurried, silence
 
 from quorate import (
     Certificate,
@@ -145,7 +145,7 @@ def test_nothing_is_handed_over_while_the_live_epoch_cannot_be_read(
 ):
     approve(committee, b"pay", alice, carol)
     payer = Payer(proxy.client, committee=committee.name, pinned=[proxied])
-    proxy.alter = lambda path, answer: None if path.endswith(committee.name) else answer
+    silence(proxy, committee)
     with hurried(proxy), pytest.raises(Unknown):
         payer.take(1)
     proxy.alter = lambda path, answer: answer

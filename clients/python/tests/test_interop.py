@@ -1,6 +1,7 @@
 """The command line and this client run one committee together, and judge each other's proofs."""
 
 import json
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -143,6 +144,28 @@ def test_audit_exports(story, cli, name):
         with pytest.raises(Invalid):
             quorate.verify_audit(path, story.trust, genesis=story.committee.genesis)
         cli("verify", path, code=DOES_NOT_VERIFY)
+
+
+def test_an_export_from_which_an_approval_was_cut(story, cli, name):
+    path = cli.directory / "audit.jsonl"
+    cli("audit", "export", name, "--out", path)
+    verify = partial(quorate.verify_audit, path, story.trust, genesis=story.committee.genesis)
+    audit = verify()
+    assert audit.complete_ms == range(audit.coverage.complete_until_ms)
+
+    def write(lines):
+        lines[-1]["end"]["lines"] = len(lines) - 1
+        path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+
+    lines = list(map(json.loads, path.read_text().splitlines()))
+    lines.remove(next(line for line in lines if "open" in line))
+    write(lines)
+    with pytest.raises(Invalid, match="its certificate was cut out"):
+        verify(allow_unlisted=True)
+    write([line for line in lines if "listing" not in line])
+    with pytest.raises(Invalid, match="no signed list"):
+        verify()
+    assert verify(allow_unlisted=True).complete_ms is None
 
 
 def test_one_committee_is_verified_in_an_export_of_many(client, cli, committee, alice, bob):

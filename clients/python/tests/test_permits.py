@@ -42,19 +42,38 @@ def first_with_an_approval(feed):
 def test_a_feed_and_a_wait_read_again_after_a_late_answer(
     proxy, proxied, approved, overtaken, rotate
 ):
-    script(proxy, proxied.name, overtaken, honest)
+    script(proxy, "/attestation", overtaken, honest)
     with proxy.client.feed(committee=proxied.name, pinned=[proxied]) as feed:
         assert first_with_an_approval(feed).certificates == []
     rotate(frozen=False)
     decision = proxied.decision(approved.id)
-    script(proxy, proxied.name, overtaken, honest)
+    script(proxy, "/attestation", overtaken, honest)
     with pytest.raises(Held):
         decision.wait()
 
 
+def test_a_balancer_that_repeats_old_replies_hides_no_freeze(proxy, proxied, approved, rotate):
+    saved, decision = {}, proxied.decision(approved.id)
+
+    def repeat(path, answer):
+        route = path.partition("?")[0]
+        is_read = route.endswith((proxied.name, "/attestation"))
+        return saved.setdefault(route, answer) if is_read else answer
+
+    proxy.alter = repeat
+    proxied.refresh()
+    assert decision.wait().outcome == "approved"
+    rotate(frozen=True)
+    with pytest.raises(Unknown, match="answers another request"):
+        decision.wait()
+    feed = proxy.client.feed(committee=proxied.name, pinned=[proxied])
+    with feed, pytest.raises(Unknown, match="answers another request"):
+        first_with_an_approval(feed)
+
+
 def test_a_link_that_is_slower_than_a_permit_is_named(proxy, proxied, approved):
     decision = proxied.decision(approved.id)
-    script(proxy, proxied.name, lambda answer: time.sleep(OUTLASTS_A_PERMIT_S) or answer)
+    script(proxy, "/attestation", lambda answer: time.sleep(OUTLASTS_A_PERMIT_S) or answer)
     with pytest.raises(Unknown, match="too old to act on"):
         decision.wait()
 

@@ -87,6 +87,12 @@ export function trustOf(cluster: Cluster): object {
   return { network, fleet_genesis, nodes, distrusted: distrusted_keys };
 }
 
+/** Whose attestations a payer takes. */
+export function fleetOf({ network, restore, nodes, retired_keys = [] }: Cluster): object {
+  const keys = nodes.map((it) => [it.id, it.key]);
+  return { id: restore ?? network, nodes: keys, retired: retired_keys };
+}
+
 function parseToml(toml: string): Fields {
   try {
     return parse(toml.replace(/^\uFEFF/, ""));

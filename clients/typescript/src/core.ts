@@ -45,7 +45,8 @@ type Step = { word: "asks"; value: [number, Ask][] } | { word: "done"; value: un
 type Answer = { id: number; body: string } | { id: number; error: unknown };
 
 const clock = { uptime_ms: () => performance.now(), wall_ms: () => Date.now() };
-const binding = new WebAssembly.Instance(compiled, { clock }).exports as unknown as Binding;
+const random = { random_byte: () => crypto.getRandomValues(new Uint8Array(1))[0] };
+const binding = new WebAssembly.Instance(compiled, { clock, random }).exports as unknown as Binding;
 const [encoder, decoder] = [new TextEncoder(), new TextDecoder()];
 const unreachable = new FinalizationRegistry((release: () => void) => release());
 let lastNumber = 0;
@@ -101,7 +102,7 @@ export class Session {
     readonly transport: Transport,
     trust: object,
   ) {
-    enter(binding.open_session, encode(trust), this.#number);
+    enter(binding.open_session, encode([trust, transport.fleet]), this.#number);
     unreachable.register(this, binding.release.bind(null, this.#number));
   }
 

@@ -7,7 +7,7 @@
 
 import { connector } from "#host";
 import { createParser } from "eventsource-parser";
-import type { Cluster } from "./cluster.js";
+import { type Cluster, fleetOf } from "./cluster.js";
 import type { Connector } from "./connector.js";
 import { call } from "./core.js";
 import { type ErrorBody, Failure, Invalid, Refused, Unknown } from "./errors.js";
@@ -52,6 +52,8 @@ export interface Sending extends Abortable {
 export class Transport {
   /** Its connections are its own, and its user closes it. */
   readonly newConnector: () => Connector;
+  /** The nodes that it is to reach, whose attestations a payer takes. */
+  readonly fleet: object;
   readonly #nodes: Nodes;
   readonly #connector: Connector;
   readonly #headers: Record<string, string>;
@@ -77,6 +79,7 @@ export class Transport {
       "quorate-network": cluster.restore ?? cluster.network,
       ...(token && { authorization: `Bearer ${token}` }),
     };
+    this.fleet = fleetOf(cluster);
     this.#nodes = new Nodes(cluster, gateway);
     this.#followsRoster = !gateway;
     this.newConnector = () => connector(cluster.ca);

@@ -281,8 +281,23 @@ test("a wait does not pass an approval on a read that a freeze has overtaken", a
   const { script, committee } = await proxied(t);
   const decision = await committee.open({ payload: "pay" }, alice);
   for (const key of [alice, carol]) await decision.vote("approve", key);
-  script(committee.name, frozenMeanwhile(committee), honest);
+  script("/attestation", frozenMeanwhile(committee), honest);
   await assert.rejects(decision.wait(), { clearance: "frozen" });
+});
+
+test("neither a wait nor a feed takes an attestation that a balancer repeats", async (t) => {
+  const { script, committee, client } = await proxied(t);
+  const decision = await committee.open({ payload: "pay" }, alice);
+  for (const key of [alice, carol]) await decision.vote("approve", key);
+  let saved;
+  script("/attestation", async (send) => (saved ??= await send()));
+  assert.equal((await decision.wait()).outcome, "approved");
+  await assert.rejects(decision.wait(), /answers another request/);
+  const controller = new AbortController();
+  const options = { signal: controller.signal, onOutage: (why) => controller.abort(why) };
+  const feed = await client.feed({ committee: committee.name, pinned: [committee], ...options });
+  const paid = first(feed, (page) => page.certificates.length);
+  await assert.rejects(paid, /answers another request/);
 });
 
 test("a wait and a feed take no committee that only the server has chosen", async () => {

@@ -1,6 +1,7 @@
 //! The rules that keep a client safe, written once for Rust, the command line and the bindings.
 //!
-//! The crate owns no socket, file or thread, and reads the clock only for a [`Permit`].
+//! The crate owns no socket, file or thread. It reads the clock only for a [`Permit`], and draws random
+//! bytes only for a [`Challenge`], the signed read on which every payment rests.
 //! A rule that needs several reads is an `async fn`
 //! that asks a [`Service`] for them, and needs no runtime. The Rust client answers over gRPC, and the
 //! simulator from its replicas. [`surface`] turns each read into a value, for hosts in other languages.
@@ -20,6 +21,7 @@
 #![warn(missing_docs)]
 
 mod changes;
+pub mod completeness;
 mod doubts;
 pub mod equals;
 mod error;
@@ -45,7 +47,9 @@ pub use error::Error;
 pub use holds::{Held, HoldCause};
 pub use permit::{Moment, PERMIT_MS, Permit, Permits};
 pub use service::{Live, Place, Service};
-pub use trust::{Committee, Committees, Learned, Reader, Roster, VerifiedCertificate};
+pub use trust::{
+    Attested, Challenge, Committee, Committees, Fleet, Learned, Reader, Roster, VerifiedCertificate,
+};
 
 use std::sync::{Mutex, MutexGuard};
 

@@ -2,10 +2,11 @@
 
 use crate::{Error, Learned, Moment, Roster};
 use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{CommitteeView, GapCause, Revocation};
 use quorate_protocol::stream::FeedQuery;
-use quorate_protocol::{Epoch, EpochNumber, Generation, GenerationId, Id, Name};
+use quorate_protocol::{Epoch, EpochNumber, Generation, GenerationId, Id, Name, Nonce};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 
@@ -77,13 +78,21 @@ pub trait Service {
     /// Returns after so long.
     async fn pause(&self, ms: u32);
 
-    /// The live epoch. It must not come from a cache, since a payment rests on it.
+    /// The live epoch. It must not come from a cache, since a vote rests on it.
     async fn live(&self, committee: Name) -> Result<Live, Error>;
 
     /// The same, for a caller who has other work and will ask again. It may give up sooner.
     async fn glance(&self, committee: Name) -> Result<Live, Error> {
         self.live(committee).await
     }
+
+    /// A node's signed read of `committees`. With `elsewhere`, it asks another node than it did last.
+    async fn attestation(
+        &self,
+        nonce: Nonce,
+        committees: &[Name],
+        elsewhere: bool,
+    ) -> Result<Attestation, Error>;
 
     /// Up to `limit` links from epoch `from`.
     async fn links(

@@ -98,7 +98,7 @@ impl Client {
         history: Option<RosterHistory>,
         options: Options,
     ) -> Result<Self, ConfigError> {
-        let (knowledge, roster_version) = (Knowledge::new(file.trust()), Arc::default());
+        let (knowledge, roster_version) = (Knowledge::new(file), Arc::default());
         let history = history.filter(|history| knowledge.roster.learn(history.clone()).is_ok());
         let (dialer, left_out) = (Dialer::new(file)?, Omissions::default());
         Ok(Self {

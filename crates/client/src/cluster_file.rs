@@ -1,6 +1,7 @@
 //! `cluster.toml`: what a client knows and trusts before it asks anything.
 
 use quorate_api::is_loopback;
+use quorate_client_core::Fleet;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{Charter, Node};
 use quorate_protocol::{NodeId, proof::Trust};
@@ -193,6 +194,12 @@ impl ClusterFile {
             fleet_genesis: self.fleet_genesis,
             distrusted: self.distrusted_keys.clone(),
         }
+    }
+
+    /// Whose attestations a payer takes, by this file alone.
+    pub fn fleet(&self) -> Fleet {
+        let nodes = self.nodes.iter().map(|node| (node.id, node.key)).collect();
+        Fleet { id: self.fleet_id(), nodes, retired: self.retired_keys.clone() }
     }
 
     /// The first, if there are several, as in a node's file while its token is being changed.

@@ -57,8 +57,9 @@ pub use options::Options;
 pub use quorate_client_core::feed::{Bookmarks, FeedOptions, why_gone};
 pub use quorate_client_core::watch::{Missing, Position, Progress};
 pub use quorate_client_core::{
-    ChangeError, Changes, Committee, Error, Held, HoldCause, Live, Permit, Permits, Place, Reader,
-    VerifiedCertificate, equals, guards, leavers, plan, retirement, visible, words, written,
+    Attested, Challenge, ChangeError, Changes, Committee, Error, Fleet, Held, HoldCause, Live,
+    Moment, Permit, Permits, Place, Reader, Roster, VerifiedCertificate, completeness, equals,
+    guards, leavers, plan, retirement, visible, words, written,
 };
 pub use tray::Finished;
 pub use watch::Watch;

@@ -1,16 +1,18 @@
 //! The client as the core's [`Service`], and which nodes it asks for the roster's history.
 
 use crate::client::ask;
-use crate::{ChainError, Client};
+use crate::{ChainError, Client, ClusterFile};
 use quorate_client_core::{Error, Learned, Live, Reader, Roster, Service};
 use quorate_crypto::PublicKey;
+use quorate_protocol::attestation::Attestation;
 use quorate_protocol::fleet::{Node, RosterHistory};
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Receipt, Trust};
 use quorate_protocol::reply::{FleetView, GapCause};
 use quorate_protocol::stream::FeedQuery;
-use quorate_protocol::{EpochNumber, Failure, Id, Name, NodeId, Refusal, Reply, Request};
+use quorate_protocol::{EpochNumber, Failure, Id, Name, NodeId, Nonce, Refusal, Reply, Request};
 use rand::seq::SliceRandom;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 /// Nodes that are asked for their history when the first one's falls short.
@@ -23,14 +25,17 @@ pub(crate) struct Knowledge {
     pub roster: Arc<Roster>,
     /// Many reads meet a new key at once, and one of them asks for all.
     asking: tokio::sync::Mutex<()>,
+    /// Counts the attestations that were asked of another node, so that each node has its turn.
+    detours: AtomicUsize,
     /// For a client that was given none.
     verifier: std::sync::OnceLock<Arc<quorate_crypto::BulkVerifier>>,
 }
 
 impl Knowledge {
-    pub fn new(from_file: Trust) -> Self {
-        let roster = Roster::new(from_file.clone()).into();
-        Self { from_file, roster, asking: Default::default(), verifier: Default::default() }
+    pub fn new(file: &ClusterFile) -> Self {
+        let roster = Roster::new(file.trust(), file.fleet()).into();
+        let (asking, detours, verifier) = Default::default();
+        Self { from_file: file.trust(), roster, asking, detours, verifier }
     }
 }
 
@@ -139,6 +144,22 @@ impl Service for Client {
 
     async fn glance(&self, committee: Name) -> Result<Live, Error> {
         Ok(self.with_deadline(GLANCE).committee(committee).await?.into())
+    }
+
+    async fn attestation(
+        &self,
+        nonce: Nonce,
+        committees: &[Name],
+        elsewhere: bool,
+    ) -> Result<Attestation, Error> {
+        let request = Request::Attest { nonce, committees: committees.into() };
+        if !elsewhere {
+            return Ok(ask!(self, request, Reply::Attestation(it) => *it)?);
+        }
+        let nodes = self.network().await?.nodes;
+        let next = nodes.get(self.knowledge.detours.fetch_add(1, Relaxed) % nodes.len().max(1));
+        let client = next.map_or_else(|| self.clone(), |it| self.via(it.id));
+        Ok(ask!(client, request, Reply::Attestation(it) => *it)?)
     }
 
     async fn links(

@@ -9,7 +9,7 @@ use crate::{Halt, Host};
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use quorate_client::leavers::Deed;
-use quorate_client::{ChainError, VerifiedCertificate};
+use quorate_client::{Attested, ChainError, Error, Place, VerifiedCertificate};
 use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
@@ -41,7 +41,7 @@ pub struct Unpinned;
 
 pub struct Prover<'a, H> {
     host: &'a H,
-    pub with_certificate: bool,
+    with_certificate: bool,
     /// None for a state that was asked for.
     horizons: Option<RefCell<HashMap<ShardId, Horizon>>>,
     shards: u32,
@@ -123,9 +123,20 @@ impl<'a, H: Host> Prover<'a, H> {
         self.known(committee).is_some() || self.host.is_chosen(committee).unwrap_or(true)
     }
 
-    /// The live epoch, read now.
-    pub async fn word(&self, committee: Name) -> Result<Word> {
-        self.read_live(committee).await.map(|past| self.word_of(&past))
+    /// One signed read of those committees whose chains it has verified, if there are any.
+    pub async fn attest(&self, mut names: Vec<Name>) -> Option<Result<Arc<Attested>, Error>> {
+        names.retain(|it| self.known(*it).is_some());
+        let reader = (!names.is_empty()).then(|| self.host.client().reader())?;
+        Some(reader.attest(&names).await.map(Arc::new))
+    }
+
+    /// The live epoch, by an [attestation](Self::attest) that has not been asked for yet, or else by one of its own.
+    pub async fn word(
+        &self,
+        committee: Name,
+        attested: impl Future<Output = Option<Result<Arc<Attested>, Error>>>,
+    ) -> Result<Word> {
+        self.read_live(committee, attested).await.map(|past| self.word_of(&past))
     }
 
     fn known(&self, committee: Name) -> Option<Arc<Past>> {
@@ -133,16 +144,24 @@ impl<'a, H: Host> Prover<'a, H> {
     }
 
     /// It verifies nothing anew unless the committee has rotated, by the service's word or by the pin.
-    async fn read_live(&self, committee: Name) -> Result<Arc<Past>> {
+    async fn read_live(
+        &self,
+        committee: Name,
+        attested: impl Future<Output = Option<Result<Arc<Attested>, Error>>>,
+    ) -> Result<Arc<Past>> {
         ensure!(self.host.is_chosen(committee)?, Unpinned);
         let (word, past) = if let Some(known) = self.known(committee)
             && self.host.pinned(committee)?.as_ref() == Some(known.live())
-            && let view = self.host.client().committee(committee).await?
-            && view.epoch == *known.live()
+            && let Some(live) = match attested.await {
+                Some(Err(Error::Failure(why @ Failure::Unknown(_)))) => return Err(why.into()),
+                // A refusal may be about another committee, so this one is then read by itself.
+                other => other.and_then(|it| it.ok()?.of(committee)),
+            }
+            && live.against(known.live()) == Place::Same
         {
-            (Word::of(known.live(), view.into())?, known)
+            (Word::of(known.live(), live)?, known)
         } else {
-            let view = Box::pin(self.host.live(committee)).await?;
+            let view = Box::pin(self.host.attested(committee)).await?;
             (Word::of(&view.epoch, view.clone().into())?, self.keep(Past(vec![view.epoch])))
         };
         self.words.borrow_mut().insert(committee, word);
@@ -179,7 +198,7 @@ impl<'a, H: Host> Prover<'a, H> {
         };
         let mut past = match self.known(committee).filter(is_enough) {
             Some(known) => known,
-            None => self.read_live(committee).await?,
+            None => self.read_live(committee, Box::pin(self.attest(vec![committee]))).await?,
         };
         let (word, mut claims) = (self.word_of(&past), Vec::with_capacity(approvals.len()));
         if word.holds_all() {
@@ -263,6 +282,7 @@ impl<'a, H: Host> Prover<'a, H> {
         };
         let is_its_own = certificate.open.body.id() == id;
         ensure!(is_its_own, Halt::Unverified("its request has another id".into()));
+        certificate.require_voters()?;
         let is_older = self.is_older_than_state(&certificate);
         ensure!(!is_older, Halt::Usage(OLDER_THAN_STATE.into()));
         let (client, receipt) = (self.host.client(), &certificate.receipt);

@@ -13,6 +13,7 @@ use futures_util::{FutureExt, StreamExt};
 use quorate_client::{Client, Feed, FeedOptions, Permit};
 use quorate_crypto::BulkVerifier;
 use quorate_programs::Guard;
+use quorate_protocol::attestation::MAX_ATTESTED;
 use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::{CommitteeView, GapCause, Outcome};
 use quorate_protocol::stream::{FeedQuery, Outcomes, Selection};
@@ -54,6 +55,8 @@ pub trait Host {
     fn pinned(&self, committee: Name) -> Result<Option<Arc<Epoch>>>;
     /// The live epoch, read now and verified.
     async fn live(&self, committee: Name) -> Result<CommitteeView>;
+    /// The same under a node's signature, so that a payment may start on it.
+    async fn attested(&self, committee: Name) -> Result<CommitteeView>;
     /// Those of a verified epoch, newest first, back to the one with this number.
     async fn ancestors(&self, child: Arc<Epoch>, number: EpochNumber) -> Result<Vec<Arc<Epoch>>>;
     /// The earliest that a verified epoch can have been activated.
@@ -219,9 +222,8 @@ impl Executor {
     async fn open_feed(&mut self, host: &impl Host) -> Result<(Feed, u32)> {
         let follows = self.origin.follows;
         let (client, once) = (host.client(), self.options.rules.once);
-        // Only with times does a receipt cover who voted, which a certificate's later verifier needs.
-        let times = self.options.with_certificate;
-        let selection = Selection { proofs: true, times, ..follows.selection() };
+        // Only with times does a receipt cover who voted.
+        let selection = Selection { proofs: true, times: true, ..follows.selection() };
         let from_now = self.origin.from_now || self.options.from_now;
         let mut options = FeedOptions { from_now, ..FeedOptions::new(selection) };
         if from_now && self.is_new {
@@ -502,7 +504,21 @@ impl<'a, H: Host> Shell<'a, H> {
         trouble
     }
 
+    /// One attestation answers for many committees. A shard that is away holds up only its own.
+    fn ask(&mut self, asked: BTreeMap<ShardId, Vec<Name>>) {
+        let prover = self.prover;
+        for names in asked.values().flat_map(|all| all.chunks(MAX_ATTESTED)) {
+            self.permits.extend(names.iter().map(|it| (*it, Permit::begin())));
+            let together = prover.attest(names.to_vec()).boxed_local().shared();
+            for &committee in names {
+                let word = prover.word(committee, together.clone());
+                self.spawn(word.map(move |it| Event::Word(committee, it)));
+            }
+        }
+    }
+
     fn perform(&mut self) {
+        let mut asked = BTreeMap::<ShardId, Vec<Name>>::new();
         while let Some(effect) = self.machine.poll_effect() {
             let (prover, turns) = (self.prover, self.turns);
             let turn = move |committee: Name| {
@@ -521,8 +537,7 @@ impl<'a, H: Host> Shell<'a, H> {
                     );
                 }
                 Effect::Ask(committee) => {
-                    self.permits.insert(committee, Permit::begin());
-                    self.spawn(prover.word(committee).map(move |it| Event::Word(committee, it)));
+                    asked.entry(committee.shard(turns.len() as u32)).or_default().push(committee);
                 }
                 Effect::Reread(committee, after) => {
                     let query = FeedQuery {
@@ -530,7 +545,7 @@ impl<'a, H: Host> Shell<'a, H> {
                         selection: Selection {
                             committee: Some(committee),
                             proofs: true,
-                            times: prover.with_certificate,
+                            times: true,
                             ..Selection::default()
                         },
                         // The stored bookmarks are named for the executor's own selection.
@@ -579,6 +594,7 @@ impl<'a, H: Host> Shell<'a, H> {
                 Effect::Note(text) => self.host.note(&text),
             }
         }
+        self.ask(asked);
     }
 
     fn spawn(&self, task: impl Future<Output = Event> + 'a) {

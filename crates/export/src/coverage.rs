@@ -200,16 +200,18 @@ impl Coverage {
         Ok(all)
     }
 
+    /// The opening times for which it claims to be whole.
+    pub(super) fn period(&self) -> Range<Millis> {
+        self.complete_from_ms..self.complete_until_ms
+    }
+
     /// The period for which all of them are complete, in words.
     pub(super) fn shared_period<'a>(all: impl IntoIterator<Item = &'a Self>) -> String {
         let narrow = |(from, until), it: &Self| {
             (it.complete_from_ms.max(from), it.complete_until_ms.min(until))
         };
-        match all.into_iter().fold((0, Millis::MAX), narrow) {
-            (from, until) if from >= until => "for NO period".into(),
-            (0, until) => format!("from the founding until {}", exact_time(until)),
-            (from, until) => format!("from {} until {}", exact_time(from), exact_time(until)),
-        }
+        let (from_ms, until_ms) = all.into_iter().fold((0, Millis::MAX), narrow);
+        dates::period(from_ms, until_ms)
     }
 
     /// Fails if any part of the period is known to be missing, and is not `allowed` to be.

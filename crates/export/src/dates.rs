@@ -6,6 +6,15 @@ use quorate_protocol::{Link, MAX_SUBMIT_WINDOW_MS, Millis};
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
+/// The times from `from_ms` until `until_ms`, in words.
+pub fn period(from_ms: Millis, until_ms: Millis) -> String {
+    match from_ms {
+        _ if from_ms >= until_ms => "for NO period".into(),
+        0 => format!("from the founding until {}", exact_time(until_ms)),
+        _ => format!("from {} until {}", exact_time(from_ms), exact_time(until_ms)),
+    }
+}
+
 /// The last moment of the year 9999.
 const LATEST_TIME_MS: Millis = 253_402_300_799_999;
 

@@ -4,8 +4,9 @@ use crate::dates::bounds;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use quorate_client::Client;
 use quorate_crypto::Hash;
+use quorate_protocol::listing::{ListedPage, Listing, ListingScope};
 use quorate_protocol::reply::Items;
-use quorate_protocol::{Failure, Id, Link, MAX_PAGE, Millis, Name};
+use quorate_protocol::{Failure, Id, Link, MAX_PAGE, Millis, Name, Reply, Request, Unknown};
 use std::sync::Arc;
 
 const MOST_STRETCHES: usize = 6;
@@ -17,9 +18,39 @@ fn before(time: Millis) -> Id {
     Id::from_parts(Hash::ZERO, time << 16)
 }
 
+/// The place after every id.
+fn last_place() -> Id {
+    Id::from_parts(Hash::ZERO, u64::MAX)
+}
+
+/// A page of the history after `after`, with a node's signed list of those decisions that `scope` covers.
+async fn listed(
+    client: &Client,
+    scope: ListingScope,
+    after: Id,
+    limit: u32,
+) -> Result<(Items, Listing), Failure> {
+    let scope = ListingScope { after: Some(after), ..scope };
+    match client.call(Request::Listing { scope: scope.into(), limit }).await.answer? {
+        Reply::Listing(page) if page.listing.scope == scope => {
+            let ListedPage { items, listing } = *page;
+            Ok((items.received_at(quorate_client::now_ms()), listing))
+        }
+        _ => Err(Unknown::Disconnected { reason: "the reply is of the wrong kind".into() }.into()),
+    }
+}
+
+/// As [`end`], with a node's signature over the gaps.
+pub(crate) async fn signed_end(
+    client: &Client,
+    scope: ListingScope,
+) -> Result<(Items, Listing), Failure> {
+    listed(client, scope, last_place(), 1).await
+}
+
 /// The history's last page, which is empty, for its gaps and its dating.
 pub async fn end(client: &Client, committee: Name) -> Result<Items, Failure> {
-    client.history(committee, Some(Id::from_parts(Hash::ZERO, u64::MAX)), 1).await
+    client.history(committee, Some(last_place()), 1).await
 }
 
 /// Whether so few items may have opened since then that each is best fetched by itself.
@@ -46,35 +77,40 @@ pub(crate) fn start_of_proposals(links: &[Arc<Link>], time: Millis) -> Millis {
 }
 
 /// Visits each item that may have opened at or after `since`, once, with the pages in any order.
+/// Each page comes with its signed list, and those lists may overlap.
 pub(crate) async fn read<E: From<Failure>>(
     client: &Client,
-    committee: Name,
+    scope: ListingScope,
     since: Millis,
-    mut visit: impl FnMut(Items) -> Result<(), E>,
+    mut visit: impl FnMut(Items, Listing) -> Result<(), E>,
 ) -> Result<(), E> {
     let ask = async |after: Id, until: Millis, limit: u32| {
-        (client.history(committee, Some(after), limit).await, until)
+        (listed(client, scope, after, limit).await, until, limit)
     };
     let mut asked =
         FuturesUnordered::from_iter([ask(before(since.saturating_sub(1)), Millis::MAX, MAX_PAGE)]);
-    while let Some((page, until)) = asked.next().await {
-        let mut page = page?;
+    while let Some((page, until, limit)) = asked.next().await {
+        let (mut page, listing) = page?;
         // Large committees fill a page early, and the node has then read the rest in vain.
         let length = (page.decisions.len() + page.proposals.len()) as u32;
-        let limit = MAX_PAGE.min(length + length / 8 + 1);
+        let mut ids =
+            page.decisions.iter().map(|it| it.id).chain(page.proposals.iter().map(|it| it.id));
+        // A page that ends between two items has only run out of time to look for more.
+        let is_full = ids.any(|id| Some(id) == page.next);
+        let limit = if is_full { MAX_PAGE.min(length + length / 8 + 1) } else { limit };
         page.decisions.retain(|it| it.id.submit_by_ms() < until);
         page.proposals.retain(|it| it.id.submit_by_ms() < until);
         if let Some(next) = page.next.filter(|next| next.submit_by_ms() < until) {
             let reached = next.submit_by_ms();
             let covered = page.decisions.first().map_or(0, |it| reached - it.id.submit_by_ms());
             let cut = reached + 1 + PAGES_PER_STRETCH * covered;
-            if asked.len() + 1 < MOST_STRETCHES && cut < until.min(Millis::MAX >> 16) {
+            if is_full && asked.len() + 1 < MOST_STRETCHES && cut < until.min(Millis::MAX >> 16) {
                 asked.extend([ask(next, cut, limit), ask(before(cut), until, limit)]);
             } else {
                 asked.push(ask(next, until, limit));
             }
         }
-        visit(page)?;
+        visit(page, listing)?;
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! One committee's part of an export: its chain, and every decision's certificate.
 //!
-//! An export holds every decision of its period, though no signature proves that. If the service has
+//! An export holds every decision of its period, and the nodes' signed lists prove that. If the service has
 //! dropped or lost part of that period, none is written unless the user asks for one with gaps.
 //!
 //! The history says what belongs in it. Most certificates are taken from the feed meanwhile, which reads
@@ -16,6 +16,7 @@ use quorate_client::words::count;
 use quorate_crypto::PublicKey;
 use quorate_files::Version;
 use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::listing::{Listing, ListingScope};
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::reply::{DecisionView, GapCause, Items, Outcome, ProposalView};
 use quorate_protocol::stream::{Ending, FeedQuery, Selection};
@@ -29,7 +30,7 @@ const IN_FLIGHT: usize = 128;
 /// Pages that are being turned into JSON, or wait to be written.
 const PAGES_AHEAD: usize = 4;
 
-/// The lines of an export that are not a bare chain, certificate or history of the roster. No receipt vouches for them.
+/// The lines of an export that are not a bare chain, certificate or history of the roster. Only a listing has a receipt.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs, reason = "the names say it, where no comment does")]
@@ -41,6 +42,8 @@ pub enum Entry {
         until_ms: Option<Millis>,
     },
     Proposal(Box<ProposalView>),
+    /// One page of the signed list of the period's decisions.
+    Listing(Box<Listing>),
     /// A decision whose signatures are past the retention period.
     Unproven(Box<DecisionView>),
     /// Counts the values before it, so that a file cut short is noticed.
@@ -143,6 +146,8 @@ struct Contents {
 #[derive(Default)]
 struct Listed {
     ids: Vec<Id>,
+    /// The pages of the signed list that names them.
+    listings: Vec<Listing>,
     /// When the first opened of those whose epoch the export lacks. They are left to the next one.
     first_left_out_ms: Option<Millis>,
 }
@@ -158,6 +163,12 @@ impl Listed {
 }
 
 impl Contents {
+    fn scope(&self) -> ListingScope {
+        let Range { start: from_ms, end } = self.period.dates;
+        let until_ms = (end < Millis::MAX).then_some(end);
+        ListingScope { committee: self.committee, from_ms, until_ms, after: None }
+    }
+
     fn check(&self, page: &Items) -> Result<Coverage> {
         self.allow(Coverage::of(&self.period, page))
     }
@@ -168,28 +179,31 @@ impl Contents {
 
     async fn list(&self) -> Result<(Listed, Vec<ProposalView>)> {
         let (mut decisions, mut proposals) = (Listed::default(), Vec::new());
-        let visit = |page: Items| {
-            for view in page.decisions.iter().filter(|it| self.period.dates.contains(&it.opened_ms))
-            {
-                decisions.add(view.id, view.opened_ms, view.tally.epoch <= self.last_epoch);
+        let visit = |page: Items, listing: Listing| {
+            for it in &listing.decisions {
+                decisions.add(it.id, it.opened_ms, it.epoch <= self.last_epoch);
             }
+            decisions.listings.push(listing);
             self.check(&page).map(|_| proposals.extend(page.proposals))
         };
-        listing::read(&self.client, self.committee, self.listed_from_ms, visit).await?;
+        listing::read(&self.client, self.scope(), self.listed_from_ms, visit).await?;
+        decisions.ids.sort_by_key(|id| (id.stamp(), id.hash()));
+        decisions.ids.dedup();
         proposals.sort_by_key(|view| view.id.stamp());
         Ok((decisions, proposals))
     }
 
     /// Gaps only grow, so those at the end cover all that was read before.
-    async fn coverage(&self) -> Result<Coverage> {
-        let mut coverage = self.check(&listing::end(&self.client, self.committee).await?)?;
+    async fn coverage(&self) -> Result<(Coverage, Listing)> {
+        let (end, listing) = listing::signed_end(&self.client, self.scope()).await?;
+        let mut coverage = self.check(&end)?;
         if let Some(earlier) = &self.period.kept_by
             && !earlier.has_all_that_is_dropped(&self.client, self.committee).await?
         {
             let Coverage { gaps, other_gaps, .. } = &mut coverage;
             gaps.extend(other_gaps.extract_if(.., |it| it.cause == GapCause::Retention));
         }
-        self.allow(coverage)
+        Ok((self.allow(coverage)?, listing))
     }
 }
 
@@ -342,7 +356,12 @@ impl Export {
             }
         }
         views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
-        let mut coverage = contents.coverage().await?;
+        let (mut coverage, last_listing) = contents.coverage().await?;
+        for listing in listed.listings.into_iter().chain([last_listing]) {
+            coverage.complete_until_ms = coverage.complete_until_ms.min(listing.now_ms);
+            export.introduce(&listing.receipt).await?;
+            export.add(&Entry::Listing(listing.into()))?;
+        }
         coverage.complete_until_ms = coverage.complete_until_ms.min(began_ms).min(first_lacking_ms);
         coverage.bookmark = Some(began.into());
         export.add(&Entry::End { lines: export.lines, coverage: Some(coverage.clone()) })?;

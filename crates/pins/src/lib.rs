@@ -15,7 +15,7 @@ mod parsed;
 pub use distrust::{Distrust, contradiction, epoch_in, last_epoch, proof_error, unverified};
 
 use anyhow::{Context, Result};
-use quorate_client::{ClusterFile, NodeEntry};
+use quorate_client::ClusterFile;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_files::{Version, json, private};
 use quorate_protocol::fleet::RosterHistory;
@@ -216,21 +216,7 @@ impl Pins {
 
     /// The keys that this machine knows to have left the fleet. They may be in anyone's hands.
     pub fn departed_keys(&self, file: &ClusterFile) -> BTreeSet<PublicKey> {
-        let mut departed = BTreeSet::from_iter(file.retired_keys.iter().copied());
-        if let Some(history) = self.roster(file) {
-            let present = BTreeMap::from_iter(history.nodes().iter().map(|it| (it.id, it.key)));
-            let listed = history.entries().map(|node| node.key);
-            departed.extend(listed.filter(|key| !present.values().any(|it| it == key)));
-            // A restored node's key is in no roster. It stands in for one that the file has retired.
-            let is_old =
-                |key| file.retired_keys.contains(key) || file.distrusted_keys.contains(key);
-            let has_left = |node: &&NodeEntry| match present.get(&node.id) {
-                Some(key) => *key != node.key && !is_old(key),
-                None => history.entries().any(|it| it.id == node.id),
-            };
-            departed.extend(file.nodes.iter().filter(has_left).map(|node| node.key));
-        }
-        departed
+        file.fleet().departed(&file.distrusted_keys, self.roster(file).as_ref())
     }
 
     /// Drops a committee's pin, and the choice of it.

@@ -6,7 +6,7 @@
 
 use crate::proof::{Certificate, ProofError};
 use crate::reply::Outcome;
-use crate::{Epoch, EpochNumber, Jury, MAX_REVOKED};
+use crate::{Epoch, EpochNumber, Failure, Jury, MAX_REVOKED, Unknown};
 use quorate_crypto::PublicKey;
 use quorate_planted::planted;
 use schemars::JsonSchema;
@@ -71,13 +71,7 @@ impl Clearance {
         {
             return Err(ProofError::OtherEpoch);
         }
-        let mut counted = approvers;
-        while let [earlier @ .., _] = counted
-            && names_voters
-            && jury.count(earlier, []).outcome == Outcome::Approved
-        {
-            counted = earlier;
-        }
+        let counted = if names_voters { until_approved(jury, approvers) } else { approvers };
         let is_in_doubt = || jury.members().any(|it| live.has_revoked(&it.key));
         match Self::of(live, jury, counted) {
             Self::Clear if !names_voters && is_in_doubt() => Err(ProofError::Unvouched),
@@ -119,6 +113,16 @@ impl Clearance {
     }
 }
 
+/// The first of `approvers`, up to the one whose vote approves the decision.
+fn until_approved<'a>(jury: Jury<'_>, mut approvers: &'a [PublicKey]) -> &'a [PublicKey] {
+    while let [earlier @ .., _] = approvers
+        && jury.count(earlier, []).outcome == Outcome::Approved
+    {
+        approvers = earlier;
+    }
+    approvers
+}
+
 impl fmt::Display for Clearance {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(&format!("{self:?}").to_lowercase())
@@ -128,11 +132,26 @@ impl fmt::Display for Clearance {
 impl Certificate {
     /// Nothing unless it is an approval. It is as fresh as `live`, so read that just before you act.
     ///
-    /// This is for one that a node has just given you. Judge any other by [`Self::clearance_as_saved`].
+    /// Whoever carried the certificate may have changed its votes, unless it [names them](Self::require_voters).
+    /// Judge one that may not by [`Self::clearance_as_saved`].
     pub fn clearance(&self, live: &Epoch) -> Option<Clearance> {
-        let approvers = self.approvals.iter().map(|by| &by.key);
         let jury = self.jury().ok().filter(|_| self.outcome == Outcome::Approved)?;
-        Some(Clearance::of(live, jury, approvers))
+        Clearance::whoever_signed(live, self.epoch.number()).or_else(|| {
+            let all = Vec::from_iter(self.approvals.iter().map(|by| by.key));
+            let counted = if self.names_voters() { until_approved(jury, &all) } else { &all };
+            Some(Clearance::of(live, jury, counted))
+        })
+    }
+
+    /// Fails for an approval whose receipt does not say who voted. Every payer asks for one that does.
+    ///
+    /// A relay could otherwise put a vote that came too late in the place of a thief's.
+    pub fn require_voters(&self) -> Result<(), Failure> {
+        if self.outcome != Outcome::Approved || self.names_voters() {
+            return Ok(());
+        }
+        let reason = "the approval's receipt does not say who voted, although that was asked for";
+        Err(Unknown::Disconnected { reason: reason.into() }.into())
     }
 
     /// The same for one that has been in a file or in other hands. [Verify](Self::verify) it first.

@@ -9,6 +9,8 @@ mod envelopes;
 mod reports;
 #[path = "vectors/rules.rs"]
 mod rules;
+#[path = "vectors/signed_reads.rs"]
+mod signed_reads;
 
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{Scalar, scalar::clamp_integer};

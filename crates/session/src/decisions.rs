@@ -79,14 +79,18 @@ impl Session {
         self.judge(certificate, view, permit, &pin).await
     }
 
-    /// As [`Self::verdict`], but it demands that choice, and its permit is good.
+    /// As [`Self::verdict`], but it demands that choice and a node's attestation, and its permit is good.
     pub async fn verdict_for_paying(&self, certificate: &VerifiedCertificate) -> Result<Verdict> {
         let committee = certificate.epoch.committee();
         self.require_choice(committee)?;
+        certificate.require_voters()?;
         let (mut permits, mut pin) =
             (Permits::default(), Committee::trusting(certificate.epoch.clone()));
         loop {
-            let (view, permit) = self.live_now(committee).await?;
+            let (view, permit) = match certificate.outcome {
+                Outcome::Approved => self.attested(committee).await?,
+                _ => self.live_now(committee).await?,
+            };
             // A long chain can outlast a permit, so the next try does not read it again.
             if pin.head() != view.epoch {
                 pin = Committee::trusting(view.epoch.clone());

@@ -26,7 +26,7 @@ impl Session {
         Ok(self.live_now(committee).await?.0)
     }
 
-    /// The same, and how long an act may rest on it.
+    /// The same, and how long a vote may rest on it. A payment needs [`Self::attested`].
     pub async fn live_now(&self, committee: Name) -> Result<(CommitteeView, Permit)> {
         // Read first: whatever was pinned before we asked had been reported, so an older answer is a rewind.
         let pin = self.pins.get(self.cluster()?.network, committee)?;
@@ -59,6 +59,36 @@ impl Session {
         }
         self.pin(chain, pinned).await?;
         Ok((CommitteeView { epoch, ..view }, permit))
+    }
+
+    /// The live epoch and its holds under a node's signature, and how long a payment may start on them.
+    pub async fn attested(&self, committee: Name) -> Result<(CommitteeView, Permit)> {
+        let network = self.cluster()?.network;
+        let pin = self.pins.get(network, committee)?;
+        let is_settled = self.pins.demanded.is_none() || self.pins.is_chosen(network, committee)?;
+        // It had been reported before we ask, so an older answer is a rewind.
+        let known = match pin.as_ref().and_then(|it| it.verified.clone()).filter(|_| is_settled) {
+            Some(known) => self.pins.check(&known, pin.as_ref()).map(|_| known)?,
+            None => self.live(committee).await?.epoch,
+        };
+        let attested = self.client()?.reader().attest_one(committee).await;
+        let (live, permit) = attested.map_err(read_error).context(committee)?;
+        self.remember_roster().await?;
+        let mut epoch = known.clone();
+        if live.against(&known) != Place::Same {
+            // This verifies the chain, or says how the service contradicts the pin.
+            epoch = self.live(committee).await?.epoch;
+            let is_in_chain = (known.number()..=epoch.number()).contains(&live.epoch)
+                && self.epoch(committee, live.epoch).await?.hash() == live.hash;
+            if !is_in_chain {
+                return Err(unverified(format!(
+                    "a node attests that epoch {} of {committee} is live, with the hash {}, but the chain that the service shows does not agree",
+                    live.epoch, live.hash
+                )));
+            }
+        }
+        let Live { generation, generation_id, revocation, .. } = live;
+        Ok((CommitteeView { epoch, generation, generation_id, revocation }, permit))
     }
 
     /// From the genesis. With `times`, each link says when it was activated.

@@ -35,6 +35,17 @@ impl Chains {
                 self.show(&view.epoch, now)
             }
             (_, Reply::Committee(view)) => self.show_live(&view.epoch, sent_at, now),
+            (Request::Attest { nonce, .. }, Reply::Attestation(it)) => {
+                let is_signed = it.receipt.key.verify(&it.message(), &it.receipt.signature);
+                assert!(
+                    is_signed && it.nonce == *nonce,
+                    "at {now} ms, a false attestation: {it:?}"
+                );
+                for live in &it.committees {
+                    self.check_is_newest(live.committee, live.epoch, sent_at, now);
+                    self.show_hash(live.committee, live.epoch, live.hash, now);
+                }
+            }
             (_, Reply::Reports(all)) => self.show_live(&all.epoch, sent_at, now),
             (_, Reply::Committees(page)) => {
                 page.epochs.iter().for_each(|epoch| self.show_live(epoch, sent_at, now))
@@ -57,20 +68,27 @@ impl Chains {
     }
 
     fn show_live(&mut self, epoch: &Epoch, sent_at: u64, now: u64) {
-        let (name, number) = (epoch.committee(), epoch.number());
+        self.check_is_newest(epoch.committee(), epoch.number(), sent_at, now);
+        self.show(epoch, now);
+    }
+
+    fn check_is_newest(&self, name: Name, number: EpochNumber, sent_at: u64, now: u64) {
         let mut later = self.shown.range((name, number + 1)..=(name, EpochNumber::MAX));
         if let Some(((_, shown), _)) = later.rfind(|(_, (_, at))| *at < sent_at) {
             panic!("at {now} ms, {name} is at epoch {number} after epoch {shown} was shown");
         }
-        self.show(epoch, now);
     }
 
     pub fn show(&mut self, epoch: &Epoch, now: u64) {
         let (name, number) = (epoch.committee(), epoch.number());
         let parent = (number > 1).then(|| (number - 1, epoch.parent()));
         for (number, hash) in parent.into_iter().chain([(number, epoch.hash())]) {
-            let (known, _) = *self.shown.entry((name, number)).or_insert((hash, now));
-            assert!(known == hash, "at {now} ms, {name} has a second epoch {number}");
+            self.show_hash(name, number, hash, now);
         }
+    }
+
+    fn show_hash(&mut self, name: Name, number: EpochNumber, hash: Hash, now: u64) {
+        let (known, _) = *self.shown.entry((name, number)).or_insert((hash, now));
+        assert!(known == hash, "at {now} ms, {name} has a second epoch {number}");
     }
 }

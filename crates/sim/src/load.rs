@@ -284,6 +284,15 @@ impl Load {
                 Some(reference) => Request::Referenced { committee, reference },
                 None => Request::Committee { committee },
             },
+            (11, _) => {
+                let nonce = quorate_protocol::Nonce(u128::from(world.now()).to_be_bytes());
+                let others =
+                    self.committees.keys().filter(|it| **it != committee).take(limit as usize - 2);
+                Request::Attest {
+                    nonce,
+                    committees: [&committee].into_iter().chain(others).take(8).copied().collect(),
+                }
+            }
             _ => Request::Committee { committee },
         };
         self.client.send(world, 0, request);

@@ -10,6 +10,7 @@ from typing import Literal
 
 from msgspec import Raw, Struct
 
+from .core import call
 from .encoding import BOM, from_json
 from .errors import Invalid
 from .proofs import Certificate, Chain
@@ -19,7 +20,7 @@ from .views import Gap
 
 
 class Coverage(Struct, frozen=True):
-    """The opening times of which an export claims to hold every decision. It is not verified."""
+    """The opening times of which an export claims to hold every decision."""
 
     complete_from_ms: int
     complete_until_ms: int
@@ -37,6 +38,18 @@ class Audit:
     """How many `proposal` and `unproven` lines there are. They carry no proof."""
     coverage: Coverage | None = None
     """`None` for an export by version 0.1.0, which does not say what it lacks."""
+    complete_ms: range | None = None
+    """The opening times for which a node's signed list shows that no decision was cut out."""
+
+
+class _Period(Struct):
+    from_ms: int
+    until_ms: int
+
+
+class _Completeness(Struct):
+    verified: _Period | None = None
+    unknown: str | None = None
 
 
 class _Export(Struct):
@@ -46,6 +59,10 @@ class _Export(Struct):
 
 class Header(Struct):
     export: _Export
+
+
+class _Named(Struct):
+    id: str
 
 
 class _Count(Struct):
@@ -64,11 +81,16 @@ def verify_audit(
     committee: str | None = None,
     genesis: str | None = None,
     on_certificate: Callable[[Certificate], object] = lambda _: None,
+    allow_unlisted: bool = False,
 ) -> Audit:
     """Checks the chain and every certificate. In an export of many, name the `committee`.
 
     It needs a `genesis`, as `verify_chain` does. It takes receipts by nodes that have left.
-    Whoever holds the file can cut a decision out of it, so the result's `coverage` is only a claim.
+    It raises `Invalid` unless a node's signed list shows that no decision was cut out.
+
+    `allow_unlisted` takes an export that cannot show this, such as one by a release before 0.10.0.
+    It is off because whoever removes a decision can remove the list too. Turn it on for a file
+    that you know to be old. See journal/clients/signed-lists.md.
     """
     number = 0
 
@@ -87,7 +109,7 @@ def verify_audit(
             raise Invalid(f"the export does not hold {committee}")
 
     try:
-        return _verify(lines(), trust, genesis, on_certificate)
+        return _verify(lines(), trust, genesis, on_certificate, allow_unlisted)
     except Invalid as error:
         raise Invalid(f"{path}, line {number}: {error}") from None
 
@@ -97,12 +119,15 @@ def _verify(
     trust: Trust,
     genesis: str | None,
     on_certificate: Callable[[Certificate], object],
+    allow_unlisted: bool,
 ) -> Audit:
     header = from_json(next(lines, b""), Header)
     audit: Audit | None = None
-    seen: set[str] = set()
+    decisions: dict[str, str | None] = {}
+    listings: list[Raw] = []
     for count, line in enumerate(lines, start=1):
-        fields = list(from_json(line, dict[str, Raw]))
+        values = from_json(line, dict[str, Raw])
+        fields = list(values)
         if "charter" in fields:
             trust = trust.extended(from_json(line, RosterHistory))
         elif audit is None:
@@ -116,17 +141,28 @@ def _verify(
             if end.lines != count or more:
                 raise Invalid("lines were added or removed")
             audit.coverage = end.coverage
+            claim = end.coverage and (end.coverage.complete_from_ms, end.coverage.complete_until_ms)
+            section = {"last": audit.chain.head, "listings": listings, "decisions": decisions}
+            found = call("check_completeness", _Completeness, claimed=claim, trust=trust, **section)
+            if found.verified:
+                audit.complete_ms = range(found.verified.from_ms, found.verified.until_ms)
+            elif not allow_unlisted:
+                raise Invalid(f"a decision may have been cut out: {found.unknown}")
             return audit
+        elif fields == ["listing"]:
+            listings.append(values["listing"])
         elif fields in (["proposal"], ["unproven"]):
             audit.unverified.update(fields)
+            if "unproven" in values:
+                decisions.setdefault(from_json(bytes(values["unproven"]), _Named).id)
         else:
             certificate = from_json(line, Certificate)
             verify_certificate(
                 certificate, audit.chain, trust, allow_departed=True, allow_held=True
             )
-            if certificate.id in seen:
+            if decisions.get(certificate.id):
                 raise Invalid("a decision appears twice")
-            seen.add(certificate.id)
+            decisions[certificate.id] = certificate.outcome
             audit.outcomes[certificate.outcome] += 1
             on_certificate(certificate)
     raise Invalid("the export is cut short")

@@ -75,7 +75,7 @@ class Session:
 
     def __init__(self, transport: Transport, trust: object) -> None:
         self.transport = transport
-        self._session = _core.Session(_encode(trust))
+        self._session = _core.Session(_encode((trust, transport.fleet)))
 
     def run(self, operation: str, kind: type[T], /, **arguments: object) -> T:
         return decode(Task(self, operation, arguments).finish(), kind)

@@ -83,6 +83,12 @@ class Transport:
     def __init__(self, cluster: Cluster, timeout: float, via: int | None) -> None:
         if not timeout >= 0:
             raise Invalid("`timeout` must be a number of seconds")
+        self.fleet = {
+            "id": cluster.restore or cluster.network,
+            "nodes": [(node.id, node.key) for node in cluster.nodes],
+            "retired": cluster.retired_keys,
+        }
+        """The nodes that it is to reach, whose attestations a payer takes."""
         self._timeout = timeout
         self._nodes = Nodes(cluster, via)
         self._follow_at = 0.0

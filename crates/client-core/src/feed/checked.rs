@@ -58,7 +58,7 @@ impl CheckedPage {
         &self.notes.unrecognized
     }
 
-    /// Verifies a page that was asked for with proofs. Those of `unreadable` were too new to decode.
+    /// Verifies a page that was asked for with proofs and their times. Those of `unreadable` were too new to decode.
     pub async fn of(
         reader: &Reader<impl Service>,
         committees: &Committees,
@@ -105,6 +105,7 @@ impl CheckedPage {
             match found {
                 Ok(Ok(certificate)) => {
                     require!(certificate.open.body.id() == id, "the proof is of another decision");
+                    certificate.require_voters()?;
                     certificates.push((committee.clone(), certificate));
                     places.push((id, after, committee, is_approval, Ok(())));
                 }
@@ -137,7 +138,7 @@ pub(super) async fn approval(
     id: Id,
 ) -> Result<Result<VerifiedCertificate, GapCause>, Error> {
     match reader.certificate(committee, id).await {
-        Ok(it) if it.outcome == Outcome::Approved => Ok(Ok(it)),
+        Ok(it) if it.outcome == Outcome::Approved => Ok(Ok(it.require_voters().map(|()| it)?)),
         Ok(_) | Err(Error::Failure(Failure::Refused(Refusal::NoSuchCommittee))) => {
             Ok(Err(GapCause::Loss))
         }

@@ -1,17 +1,18 @@
 //! The libraries' queue of approvals, which hands each over when its [`Word`] allows.
 //!
-//! A payer acts on a page and then saves its place. So the committee is read just before a page is
-//! handed over, under a [`Permit`](crate::Permit), and a freeze stops the very next payment. An approval
+//! A payer acts on a page and then saves its place. So a node [attests](Reader::attest) the page's committees
+//! just before it is handed over, and a freeze stops the very next payment. An approval
 //! that a freeze holds is named in the place until the thaw, so a restart cannot lose it.
 //!
 //! Each method changes its state only after its last read, so a failed or dropped call loses nothing.
 
 use super::checked::{CheckedPage, Entry, Notes, approval};
 use super::{FeedOptions, LOOK_EVERY_MS, Place, Wait, Word};
-use crate::{Committee, Committees, Error, Permits, Reader, Service, VerifiedCertificate};
+use crate::{Committee, Committees, Error, Live, Permits, Reader, Service, VerifiedCertificate};
+use quorate_protocol::attestation::MAX_ATTESTED;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
-use quorate_protocol::{Clearance, Failure, Millis, Name, Refusal, ShardId};
+use quorate_protocol::{Clearance, Epoch, Failure, Millis, Name, Refusal, ShardId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -153,18 +154,24 @@ impl Payer {
         let mut permit = permits.next(service).await?;
         loop {
             let (mut count, mut waits) = (length, BTreeMap::new());
+            let all = approvals.iter().take(self.options.approvals_per_page.max(1));
+            let together = self.attest_together(reader, shard, all.map(|it| &it.1)).await;
             for (nth, &(at, ref committee)) in approvals.iter().enumerate() {
                 let name = committee.name();
                 let needs_read = !waits.contains_key(&name)
                     && !self.owes(shard, &name)
                     && !self.silent.contains(&name);
-                let is_late = needs_read && !waits.is_empty() && !permit.has_room(service.now());
+                let is_late = needs_read
+                    && !together.contains_key(&name)
+                    && !waits.is_empty()
+                    && !permit.has_room(service.now());
                 if is_late || nth == self.options.approvals_per_page.max(1) {
                     count = at;
                     break;
                 }
                 if needs_read {
-                    let read = self.refresh(reader, committee, shard, bookmark).await;
+                    let attested = together.get(&name).cloned();
+                    let read = self.refresh(reader, committee, attested, shard, bookmark).await;
                     self.silent.extend(matches!(read, Err(Error::Failure(_))).then_some(name));
                     match read {
                         Ok(wait) => _ = waits.insert(name, wait),
@@ -259,7 +266,7 @@ impl Payer {
                 let mut permits = Permits::default();
                 let wait = loop {
                     let permit = permits.next(&reader.service).await?;
-                    let wait = self.refresh(reader, &committee, shard, bookmark).await?;
+                    let wait = self.refresh(reader, &committee, None, shard, bookmark).await?;
                     if permit.left_ms(reader.service.now()) > 0 {
                         break wait;
                     }
@@ -305,15 +312,37 @@ impl Payer {
         self.places.get(&shard).is_some_and(|it| it.owed.contains_key(name))
     }
 
-    /// Reads the live epoch. It asks the feed at once, so [`Wait::Feed`] here means a loss since `after`.
+    /// One signature clears a page of several committees. Each that it lacks is then read by itself, which
+    /// also tells why. Each result comes with the epoch that was verified before the read.
+    async fn attest_together(
+        &self,
+        reader: &Reader<impl Service>,
+        shard: ShardId,
+        committees: impl Iterator<Item = &Committee>,
+    ) -> BTreeMap<Name, (Arc<Epoch>, Live)> {
+        let mut known = BTreeMap::from_iter(committees.map(|it| (it.name(), it.head())));
+        known.retain(|name, _| !self.owes(shard, name) && !self.silent.contains(name));
+        let names = Vec::from_iter(known.keys().copied().take(MAX_ATTESTED));
+        let attested = if names.len() > 1 { reader.attest(&names).await.ok() } else { None };
+        let read = |(name, head)| Some((name, (head, attested.as_ref()?.of(name)?)));
+        known.into_iter().filter_map(read).collect()
+    }
+
+    /// Judges by an attestation, which it asks for unless it is given one. It asks the feed at once, so
+    /// [`Wait::Feed`] here means a loss since `after`.
     async fn refresh(
         &self,
         reader: &Reader<impl Service>,
         committee: &Committee,
+        attested: Option<(Arc<Epoch>, Live)>,
         shard: ShardId,
         after: Bookmark,
     ) -> Result<Option<Wait>, Error> {
-        let live = reader.live(committee).await?;
+        let (known, live) = match attested {
+            Some(read) => read,
+            None => (committee.head(), reader.attest_one(committee.name()).await?.0),
+        };
+        reader.check_live(committee, &known, &live).await?;
         let wait = Word::of(&committee.head(), live)?.wait(Some(&after));
         if wait != Some(Wait::Feed) {
             return Ok(wait);

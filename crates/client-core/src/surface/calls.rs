@@ -1,6 +1,7 @@
 //! The operations that need no read.
 
 use super::{VERIFIER, operations, saved};
+use crate::completeness::Section;
 use crate::error::{invalid, require};
 use crate::leavers::Leavers;
 use crate::plan::{self, Plan};
@@ -172,6 +173,17 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             let leavers = leavers.map_or(Some(Leavers::default()), |it| Leavers::from_text(&it));
             let leavers = leavers.ok_or_else(|| invalid("that chain is not from `verify_chain`"))?;
             leavers.judge(&certificate, saved::clearance(&certificate, &live, held_as)?)
+        },
+        // `decisions` has the outcome of each verified certificate, and null for a decision without one.
+        "check_completeness"(
+            last: Epoch,
+            listings: Vec<listing::Listing>,
+            decisions: std::collections::HashMap<Id, Option<reply::Outcome>>,
+            claimed: Option<(Millis, Millis)>,
+            trust: Trust,
+        ) => {
+            let claimed = claimed.map(|(from_ms, until_ms)| from_ms..until_ms);
+            Section { last: &last, listings: &listings, decisions: &decisions, claimed }.check(&trust)?
         },
         // All of those at once, on the text of files, so that the host rounds no number in them.
         "verify_saved"(

@@ -6,10 +6,11 @@ use super::task::{Ask, Host};
 use crate::error::require;
 use crate::{Error, Learned, Live, Roster, Service};
 use quorate_crypto::PublicKey;
+use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{FeedQuery, Outcomes};
-use quorate_protocol::{EpochNumber, Failure, GenerationId, Id, Name, Refusal};
+use quorate_protocol::{EpochNumber, Failure, GenerationId, Id, Name, Nonce, Refusal};
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 
@@ -30,17 +31,6 @@ impl Ask {
 impl Host {
     pub async fn get<T: DeserializeOwned>(&self, get: Ask) -> Result<T, Error> {
         newer::read(&self.fetch(get).await?)
-    }
-
-    /// Only with `times` does a receipt cover who voted. A node of 0.7.0 refuses that field.
-    async fn fetch_proofs(&self, mut get: Ask) -> Result<Vec<u8>, Failure> {
-        match self.fetch(get.clone()).await {
-            Err(Failure::Refused(Refusal::Invalid { reason })) if reason.contains("`times`") => {
-                get.query.remove("times");
-                self.fetch(get).await
-            }
-            answer => answer,
-        }
     }
 
     /// A node of 0.9.0 has no such route, which reads as `forbidden`. Its fleet is at level 7, and so takes
@@ -68,7 +58,7 @@ impl Host {
             "from_now": from_now && after.is_none(),
         });
         let get = Ask { wait_ms, ..Ask::get(format!("/outcomes/{shard}"), query) };
-        let body = self.fetch_proofs(get).await?;
+        let body = self.fetch(get).await?;
         let read = serde_json::from_slice(&body).map(|page| (page, Vec::new()));
         let (page, too_new): (Outcomes, _) =
             read.or_else(|_| salvage(&body)).map_err(unreadable)?;
@@ -94,6 +84,17 @@ impl Service for Host {
         .await
     }
 
+    async fn attestation(
+        &self,
+        nonce: Nonce,
+        committees: &[Name],
+        elsewhere: bool,
+    ) -> Result<Attestation, Error> {
+        let names = Vec::from_iter(committees.iter().map(Name::as_str)).join(",");
+        let get = Ask::get("/attestation".into(), json!({"nonce": nonce, "committees": names}));
+        self.get(Ask { elsewhere, ..get }).await
+    }
+
     async fn links(
         &self,
         committee: Name,
@@ -107,7 +108,8 @@ impl Service for Host {
 
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error> {
         let path = format!("/committees/{committee}/decisions/{id}/certificate");
-        let body = self.fetch_proofs(Ask::get(path, json!({"times": true}))).await?;
+        // Only with `times` does a receipt cover who voted.
+        let body = self.fetch(Ask::get(path, json!({"times": true}))).await?;
         let mut fields: Map<String, Value> = newer::read(&body)?;
         // That is the node's word. The core judges by the chain.
         fields.remove("clearance");

@@ -2,7 +2,7 @@
 
 use super::task::{Ask, Host};
 use crate::error::require;
-use crate::{Committee, Error, Live, Permits, Reader, VerifiedCertificate};
+use crate::{Committee, Error, Live, Reader, VerifiedCertificate};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Certificate;
@@ -48,7 +48,7 @@ impl From<VerifiedCertificate> for Item {
 pub(super) struct Ending {
     proof: VerifiedCertificate,
     roster: Option<Arc<RosterHistory>>,
-    /// That of an approval, by a read of the committee that followed all else, and whose permit is good.
+    /// That of an approval, by a signed read of the committee that followed all else, and whose permit is good.
     clearance: Option<Clearance>,
 }
 
@@ -178,14 +178,10 @@ impl Reader<Host> {
         let proof = self.certificate(of, sought.id).await?;
         let has_ended = proof.outcome != Outcome::Open;
         require!(has_ended, "the decision is said to have ended, but its certificate is open");
+        proof.require_voters()?;
         let roster = self.history_for(&proof.receipt).await?;
-        let (mut permits, mut is_revoking) = (Permits::default(), false);
-        let mut is_judged = proof.outcome != Outcome::Approved;
-        while !is_judged {
-            let permit = permits.next(&self.service).await?;
-            is_revoking = Revocation::holds(self.live(of).await?.revocation)?;
-            is_judged = permit.is_good();
-        }
+        let is_revoking = proof.outcome == Outcome::Approved
+            && Revocation::holds(self.attested(of).await?.0.revocation)?;
         let clearance = of.clearance(&proof, is_revoking);
         Ok(Some(Ending { proof: proof.marked(clearance), roster, clearance }))
     }

@@ -41,9 +41,10 @@ struct Held {
 }
 
 impl Session {
-    /// `trust` is `{"network", "nodes", "fleet_genesis", "distrusted"}`, from the cluster file.
-    pub fn new(trust: &[u8]) -> Result<Self, Error> {
-        Ok(Self { roster: Roster::new(parse(trust)?).into() })
+    /// `known` is a pair of a [`Trust`](quorate_protocol::proof::Trust) and a [`Fleet`](crate::Fleet), from the cluster file.
+    pub fn new(known: &[u8]) -> Result<Self, Error> {
+        let (trust, fleet) = parse(known)?;
+        Ok(Self { roster: Roster::new(trust, fleet).into() })
     }
 
     /// The operation `name` on an object of arguments. Nothing happens before its first step.

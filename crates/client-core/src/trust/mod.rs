@@ -1,14 +1,16 @@
 //! What a client may believe: the nodes' keys, each committee's epochs, and certificates.
 
+mod attested;
 mod certificate;
 mod committee;
 mod reader;
 mod roster;
 
+pub use attested::{Attested, Challenge};
 pub use certificate::VerifiedCertificate;
 pub use committee::{Committee, Committees};
 pub use reader::Reader;
-pub use roster::{Learned, Roster};
+pub use roster::{Fleet, Learned, Roster};
 
 use crate::Error;
 use quorate_protocol::proof::{Receipt, Trust};

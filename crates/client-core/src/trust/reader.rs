@@ -16,8 +16,8 @@ use std::sync::Arc;
 pub struct Reader<S> {
     /// Its answers are not verified.
     pub service: S,
-    roster: Arc<Roster>,
-    verifier: Arc<BulkVerifier>,
+    pub(super) roster: Arc<Roster>,
+    pub(super) verifier: Arc<BulkVerifier>,
 }
 
 impl<S: Service> Reader<S> {
@@ -94,19 +94,31 @@ impl<S: Service> Reader<S> {
     }
 
     /// Reads which epoch is live, and verifies the chain up to it. [`Committee::head`] then has it.
+    ///
+    /// Nobody signs that this epoch is still live, so pay only on [`Self::attested`].
     pub async fn live(&self, committee: &Committee) -> Result<Live, Error> {
         // Read first: whatever was verified before we asked had been reported, so an older answer is a rewind.
         let known = committee.head();
+        let live = self.service.live(known.committee()).await?;
+        self.check_live(committee, &known, &live).await.map(|()| live)
+    }
+
+    /// Verifies the chain up to `live`. `known` is the committee's head from before that was asked for.
+    pub(crate) async fn check_live(
+        &self,
+        committee: &Committee,
+        known: &Epoch,
+        live: &Live,
+    ) -> Result<(), Error> {
         let (name, reached) = (known.committee(), known.number());
-        let live @ Live { epoch, genesis, .. } = self.service.live(name).await?;
-        let place = live.against(&known);
+        let Live { epoch, genesis, .. } = *live;
+        let place = live.against(known);
         require!(place != Place::OtherGenesis, "{name} has another genesis, {genesis}");
         require!(
             place != Place::Earlier,
             "{name} is said to be at epoch {epoch}, but reached {reached}"
         );
-        self.check_activated(committee, epoch, live.hash).await?;
-        Ok(live)
+        self.check_activated(committee, epoch, live.hash).await
     }
 
     /// Fails unless the committee's chain holds this epoch.

@@ -1,14 +1,51 @@
 //! Whose receipts count: the cluster file's nodes, and those that the fleet committee has ordered in.
 
 use crate::lock;
-use quorate_crypto::PublicKey;
+use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::NodeId;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{ProofError, Trust};
-use std::collections::BTreeSet;
+use serde::Deserialize;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 /// About a gigabyte of history.
 const MOST_SEATS: usize = 10_000_000;
+
+/// What a cluster file says of the fleet as it is now. [`Trust`] also has the nodes of its past.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fleet {
+    /// The id of the restore that made it, or else the network's id.
+    pub id: Hash,
+    /// The number and the key of each node that the file lists.
+    pub nodes: Vec<(NodeId, PublicKey)>,
+    /// Keys that nodes once had.
+    pub retired: Vec<PublicKey>,
+}
+
+impl Fleet {
+    /// The keys that have left it, by the file or by a verified `history`. They may be in anyone's hands.
+    pub fn departed(
+        &self,
+        distrusted: &[PublicKey],
+        history: Option<&RosterHistory>,
+    ) -> BTreeSet<PublicKey> {
+        let mut departed = BTreeSet::from_iter(self.retired.iter().copied());
+        let Some(history) = history else { return departed };
+        let present = BTreeMap::from_iter(history.nodes().iter().map(|it| (it.id, it.key)));
+        let present_keys = BTreeSet::from_iter(present.values());
+        departed.extend(history.entries().map(|it| it.key).filter(|it| !present_keys.contains(it)));
+        // A restored node's key is in no roster. It stands in for one that the file has retired.
+        let is_old = |key| self.retired.contains(key) || distrusted.contains(key);
+        let has_left = |(id, own): &&(NodeId, PublicKey)| match present.get(id) {
+            Some(key) => key != own && !is_old(key),
+            None => history.entries().any(|it| it.id == *id),
+        };
+        departed.extend(self.nodes.iter().filter(has_left).map(|it| it.1));
+        departed
+    }
+}
 
 /// What a client knows of the roster. It only grows.
 #[derive(Debug)]
@@ -23,9 +60,20 @@ pub struct Learned {
     pub history: Option<Arc<RosterHistory>>,
     /// Trusted keys that no node's history showed, as with those of a restored fleet.
     unlisted: Arc<BTreeSet<PublicKey>>,
+    pub(super) fleet: Arc<Fleet>,
+    /// Keys whose attestations do not count.
+    pub(super) departed: Arc<BTreeSet<PublicKey>>,
+    /// The version of the roster that the last attestation named.
+    mentioned: u64,
+    /// The last such version for which the nodes were asked, so that they are not asked at each payment.
+    asked_for: u64,
 }
 
 impl Learned {
+    pub(super) fn has_mentioned(&self) -> bool {
+        self.history.as_ref().map_or(0, |it| it.version()) >= self.mentioned
+    }
+
     /// Whether it is known if the receipts of `key` count.
     pub fn has_judged(&self, key: &PublicKey) -> bool {
         self.trust.accepts(key) || self.trust.distrusted.contains(key)
@@ -38,9 +86,17 @@ impl Learned {
 }
 
 impl Roster {
-    /// Starts from the trust of a cluster file.
-    pub fn new(trust: Trust) -> Self {
-        Self(Mutex::new(Learned { trust: trust.into(), history: None, unlisted: Arc::default() }))
+    /// Starts from what a cluster file says.
+    pub fn new(trust: Trust, fleet: Fleet) -> Self {
+        Self(Mutex::new(Learned {
+            departed: fleet.departed(&trust.distrusted, None).into(),
+            trust: trust.into(),
+            history: None,
+            unlisted: Arc::default(),
+            fleet: fleet.into(),
+            mentioned: 0,
+            asked_for: 0,
+        }))
     }
 
     /// What is known now.
@@ -55,6 +111,7 @@ impl Roster {
         if let Some(earlier) = learned.history.take() {
             history = history.merged(Arc::unwrap_or_clone(earlier));
         }
+        learned.departed = learned.fleet.departed(&learned.trust.distrusted, Some(&history)).into();
         learned.history = Some(Arc::new(history));
         Ok(())
     }
@@ -76,6 +133,17 @@ impl Roster {
                 return Ok(self.learn(RosterHistory { fleet, orders, ..page })?);
             }
         }
+    }
+
+    /// Notes that a node knows this version of the roster. Returns whether its history should be fetched.
+    pub(super) fn note_mention(&self, version: u64) -> bool {
+        let mut learned = lock(&self.0);
+        learned.mentioned = version;
+        !learned.has_mentioned() && learned.asked_for != version
+    }
+
+    pub(super) fn note_asked_for(&self, version: u64) {
+        lock(&self.0).asked_for = version;
     }
 
     /// Notes that the nodes have been asked about `key`, so that they are not asked for each receipt.

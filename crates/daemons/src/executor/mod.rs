@@ -157,6 +157,10 @@ impl Host for Chains<'_> {
         self.session.live(committee).await
     }
 
+    async fn attested(&self, committee: Name) -> Result<CommitteeView> {
+        Ok(self.session.attested(committee).await?.0)
+    }
+
     async fn ancestors(&self, child: Arc<Epoch>, number: EpochNumber) -> Result<Vec<Arc<Epoch>>> {
         self.session.ancestors(child, number).await
     }

@@ -1,15 +1,14 @@
-//! Which of the approvals in some files are held, as far as can be known with no network.
+//! Which of the approvals in some files are held.
 //!
 //! A later file may bring a later epoch, so each approval is kept, in brief, until all are read.
 
-use super::Findings;
 use anyhow::Result;
-use quorate_client::leavers::{Deed, Leavers, removes};
+use quorate_client::leavers::{Deed, Leavers};
 use quorate_crypto::Hash;
 use quorate_pins::Pins;
 use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Clearance, Epoch, Id, Jury, Name, RuleNumber, Seat};
+use quorate_protocol::{Clearance, Epoch, Id, Jury, Link, Name, RuleNumber, Seat};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -34,13 +33,18 @@ struct Approval {
 #[derive(Serialize)]
 pub struct Held(pub BTreeMap<Id, Clearance>);
 
-/// What the newest epochs say of the approvals.
-pub struct Judged {
-    pub held: Held,
-    /// No certificate here says who voted for these.
-    pub unvouched: BTreeSet<Id>,
-    /// A key of these has left between their chain's end and the pin, perhaps in a freeze.
-    pub outdated: BTreeSet<Id>,
+/// What is known of a committee's present.
+pub struct Standing {
+    live: Arc<Epoch>,
+    leavers: Leavers,
+    is_revoking: bool,
+}
+
+impl Standing {
+    /// `live` is the last of `links`, or a later epoch.
+    pub fn of(links: &[Arc<Link>], live: Arc<Epoch>, is_revoking: bool) -> Self {
+        Self { live, leavers: Leavers::of(links), is_revoking }
+    }
 }
 
 /// The last epoch of a chain, or its committee's pin if that is later.
@@ -64,20 +68,11 @@ impl Holds {
         all.push(Approval { id: open.id(), opener, rule, approvers, names_voters, stated });
     }
 
-    /// Judges by the newest epoch of each committee.
-    pub fn judge<'a>(
-        self,
-        pins: &Pins,
-        chains: impl Iterator<Item = &'a Findings>,
-    ) -> Result<Judged> {
-        let lives = chains.map(|it| {
-            Ok((it.committee, (newest(pins, it.last())?, it.last(), Leavers::of(&it.chain.links))))
-        });
-        let newest = lives.collect::<Result<HashMap<Name, _>>>()?;
+    /// Returns the approvals that are held, and those that may be, since no certificate says who voted.
+    pub fn judge(&self, standings: &BTreeMap<Name, Standing>) -> Result<(Held, BTreeSet<Id>)> {
         let (mut held, mut unvouched) = (BTreeMap::new(), BTreeSet::new());
-        let mut outdated = BTreeSet::new();
         for (captured, approvals) in self.approvals.values() {
-            let (live, last, leavers) = &newest[&captured.committee()];
+            let Standing { live, leavers, is_revoking } = &standings[&captured.committee()];
             let key = |seat: &Seat| captured.members()[usize::from(*seat)].key;
             for Approval { id, opener, rule, approvers, names_voters, stated } in approvals {
                 let jury = Jury::new(captured, *rule, *opener);
@@ -89,12 +84,11 @@ impl Holds {
                 unvouched.extend(found.is_none().then_some(*id));
                 let deeds = approvers.iter().map(|it| (Deed::Approved, *it));
                 let deeds = deeds.chain([(Deed::Opened, key(opener))]);
-                let has_left = |(deed, key)| removes(last, live, deed, &key);
-                if last.config().revoked.is_empty() && deeds.clone().any(has_left) {
-                    outdated.insert(*id);
-                }
                 let found = found.max(leavers.hold(captured.number(), deeds));
-                let gravest = found.max(*stated).filter(|it| *it != Clearance::Clear);
+                let gravest = found
+                    .max(*stated)
+                    .max(is_revoking.then_some(Clearance::Frozen))
+                    .filter(|it| *it != Clearance::Clear);
                 held.extend(gravest.map(|it| (*id, it)));
             }
         }
@@ -103,8 +97,7 @@ impl Holds {
                 unvouched.remove(&it.id);
             }
         }
-        outdated.retain(|id| !held.contains_key(id));
-        Ok(Judged { held: Held(held), unvouched, outdated })
+        Ok((Held(held), unvouched))
     }
 }
 

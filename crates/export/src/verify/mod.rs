@@ -1,17 +1,21 @@
 //! Checks exports, chains and certificates against a cluster file and the pins, with no network.
+//! Only [`Verified::ask_nodes`] uses one, since no file can show that an approval may be paid now.
 
 mod holds;
+mod live;
 mod reading;
 
 pub use holds::Held;
 
 use crate::timeline::{Past, Signers, Unanswered, When};
 use crate::{AllowedGaps, Coverage, Refused, Report};
-use anyhow::{Result, bail};
+use anyhow::Result;
+use holds::{Holds, Standing};
 use quorate_client::ClusterFile;
+use quorate_client::completeness::Completeness;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_pins::{Distrust, Pins};
-use quorate_protocol::proof::{Certificate, Chain, ProofError};
+use quorate_pins::Pins;
+use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Epoch, EpochNumber, Id, Millis, Name};
 use reading::Verifier;
@@ -29,12 +33,13 @@ pub struct Verified {
     pub latest: Option<Certificate>,
     /// The outcome of the last certificate that is no approval.
     pub not_approved: Option<Outcome>,
-    /// The approvals that the newest epoch known here holds.
+    /// The approvals that the newest epoch known here holds, or that a node has said are held.
     pub held: Held,
     /// The approvals that may rest on a revoked key, since their receipts do not say who voted.
     pub unvouched: BTreeSet<Id>,
     /// How many decisions are listed with no proof.
     pub unproven: usize,
+    holds: Holds,
 }
 
 /// What has been verified about one committee.
@@ -57,7 +62,9 @@ pub struct Findings {
     pub last_signed_ms: BTreeMap<PublicKey, Millis>,
     /// What each export says of its own completeness, if anything. No signature vouches for it.
     pub exports: Vec<Option<Coverage>>,
-    /// Always false: whoever holds an export can cut a decision out of it.
+    /// What the signed list of each export shows.
+    pub completeness: Vec<Completeness>,
+    /// Whether there is an export, and each has all that its signed list names.
     pub completeness_verified: bool,
     /// When each epoch was activated, if a receipt says so.
     pub activated_ms: Vec<Option<Millis>>,
@@ -80,9 +87,8 @@ pub struct Findings {
 impl Verified {
     /// A chain comes before its certificates. Now and then, `progress` gets the number of decisions so far.
     ///
-    /// If it `is_for_paying`, each committee must be chosen, no receipt may be by a node that has
-    /// left, and no approval may be [`unvouched`](Self::unvouched).
-    /// The caller must still check [`not_approved`](Self::not_approved) and [`held`](Self::held).
+    /// If it `is_for_paying`, each committee must be chosen, and no receipt may be by a node that has left.
+    /// The caller must then [ask the nodes](Self::ask_nodes), and check [`not_approved`](Self::not_approved) and [`held`](Self::held).
     pub fn read(
         pins: &Pins,
         cluster: &ClusterFile,
@@ -109,20 +115,19 @@ impl Verified {
         for findings in committees.values_mut() {
             findings.activated_ms =
                 findings.chain.links.iter().map(|link| link.activated_ms()).collect();
+            let is_verified = |it: &Completeness| matches!(it, Completeness::Verified { .. });
+            findings.completeness_verified =
+                !findings.completeness.is_empty() && findings.completeness.iter().all(is_verified);
             findings.states_all_gaps |=
                 findings.exports.iter().flatten().any(|it| it.dating.is_some());
         }
-        let holds::Judged { held, unvouched, outdated } = holds.judge(pins, committees.values())?;
-        if let Some(id) = unvouched.first().filter(|_| is_for_paying) {
-            bail!(Distrust::Undecided(format!("decision {id}: {}", ProofError::Unvouched)));
-        }
-        if let Some(id) = outdated.first().filter(|_| is_for_paying) {
-            bail!(Distrust::Undecided(format!(
-                "decision {id} rests on a key that has left since this chain ended, and is held if that was in a \
-                 freeze; get a newer chain with `quorate committee history --out`"
-            )));
-        }
-        Ok(Self { committees, seen, latest, not_approved, held, unvouched, unproven })
+        let standing = |it: &Findings| {
+            let newest = holds::newest(pins, it.last())?;
+            Ok((it.committee, Standing::of(&it.chain.links, newest, false)))
+        };
+        let standings = committees.values().map(standing).collect::<Result<_>>()?;
+        let (held, unvouched) = holds.judge(&standings)?;
+        Ok(Self { committees, seen, latest, not_approved, held, unvouched, unproven, holds })
     }
 
     /// What a spreadsheet of the same files needs.

@@ -2,13 +2,15 @@
 //! one path, and an export of any size is read a value at a time.
 
 use super::{Findings, holds::Holds, usage};
-use crate::Entry;
+use crate::{Coverage, Entry};
 use anyhow::{Context, Result, bail};
 use quorate_client::ClusterFile;
+use quorate_client::completeness::Section;
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_files::{json::parse_json, open_text};
 use quorate_pins::{Distrust, Pins, contradiction, epoch_in, proof_error, unverified};
 use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::listing::Listing;
 use quorate_protocol::proof::{Certificate, Chain, Trust};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Clearance, Epoch, Id, Name};
@@ -36,12 +38,21 @@ struct Loose {
     certificates: usize,
 }
 
+/// What has been read of the export's section that has not ended yet.
+#[derive(Default)]
+struct Contents {
+    last: Option<Arc<Epoch>>,
+    listings: Vec<Listing>,
+    decisions: HashMap<Id, Option<Outcome>>,
+}
+
 pub struct Verifier<'a> {
     pins: &'a Pins,
     trust: Trust,
     /// Keys on whose receipt nothing is to be paid.
     departed: BTreeSet<PublicKey>,
     signatures: BulkVerifier,
+    section: Contents,
     pub committees: BTreeMap<Name, Findings>,
     /// Each decision's committee, and the most that a certificate says of it.
     pub seen: HashMap<Id, (Name, Outcome)>,
@@ -64,6 +75,7 @@ impl<'a> Verifier<'a> {
             trust: pins.offline_trust(cluster),
             departed: if is_for_paying { pins.departed_keys(cluster) } else { BTreeSet::new() },
             signatures: BulkVerifier::default(),
+            section: Contents::default(),
             committees: BTreeMap::new(),
             seen: HashMap::new(),
             latest: None,
@@ -95,6 +107,7 @@ impl<'a> Verifier<'a> {
                 Some(Entry::Export { committee, since_ms, until_ms, .. })
                     if export_began.is_none() =>
                 {
+                    self.section = Contents::default();
                     export_began = Some((read, committee, since_ms.or(until_ms).is_none()));
                 }
                 Some(Entry::End { lines, coverage })
@@ -102,14 +115,26 @@ impl<'a> Verifier<'a> {
                         && read - began == lines
                         && let Some(findings) = self.committees.get_mut(&committee) =>
                 {
+                    let Contents { last, listings, decisions } = &self.section;
+                    let last = last.as_ref().filter(|it| it.committee() == committee);
+                    let last = last.ok_or_else(|| unverified("the export lacks its chain"))?;
+                    let claimed = coverage.as_ref().map(Coverage::period);
+                    let found = Section { last, listings, decisions, claimed }.check(&self.trust);
+                    findings.completeness.push(found.map_err(unverified).context(committee)?);
                     findings.states_all_gaps |= is_of_all_time && coverage.is_some();
                     findings.exports.push(coverage);
                     export_began = None;
                 }
-                Some(Entry::Export { .. } | Entry::End { .. }) => {
+                Some(Entry::Listing(it)) if export_began.is_some() => {
+                    self.section.listings.push(*it)
+                }
+                Some(Entry::Export { .. } | Entry::End { .. } | Entry::Listing(_)) => {
                     return Err(unverified("lines were added to the export, or taken out"));
                 }
-                Some(Entry::Unproven(_)) => self.unproven += 1,
+                Some(Entry::Unproven(view)) => {
+                    self.section.decisions.entry(view.id).or_default();
+                    self.unproven += 1;
+                }
                 Some(Entry::Proposal(_)) | None => {}
             }
             read += 1;
@@ -156,6 +181,7 @@ impl<'a> Verifier<'a> {
     fn take_chain(&mut self, chain: Chain) -> Result<()> {
         let last = chain.verify_with(&self.trust, None, &self.signatures).map_err(proof_error)?;
         let (committee, genesis) = (last.committee(), last.genesis());
+        self.section.last = Some(last.clone());
         let pin = self.pins.get(last.network(), committee)?;
         // The cluster file gives the fleet's genesis, but nobody has thereby chosen to pay for it.
         let pinned = self.pins.check(&last, pin.as_ref())? || genesis == self.trust.fleet_genesis;
@@ -192,6 +218,7 @@ impl<'a> Verifier<'a> {
                 decisions,
                 last_signed_ms,
                 exports,
+                completeness: Vec::new(),
                 completeness_verified: false,
                 activated_ms,
                 at: None,
@@ -226,13 +253,13 @@ impl<'a> Verifier<'a> {
         if outcome != Outcome::Approved {
             self.not_approved = Some(outcome);
         }
-        let (_, known) = self.seen.entry(open.id()).or_insert((open.committee, outcome));
+        let id = open.id();
+        let shown = self.section.decisions.entry(id).or_default();
+        *shown = shown.iter().copied().chain([outcome]).max_by_key(|it| firmness(*it));
+        let (_, known) = self.seen.entry(id).or_insert((open.committee, outcome));
         let is_news = firmness(outcome) >= firmness(*known);
         if firmness(outcome) == firmness(*known) && outcome != *known {
-            return Err(unverified(format!(
-                "decision {} is both {known} and {outcome}",
-                open.id()
-            )));
+            return Err(unverified(format!("decision {id} is both {known} and {outcome}")));
         } else if is_news {
             *known = outcome;
         }

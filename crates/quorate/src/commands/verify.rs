@@ -1,18 +1,21 @@
 //! `quorate verify`: checks proofs against the cluster file and the pins, with no network.
+//! With `--approved` it also asks a node, since no file can show that an approval may be paid now.
 
 use super::{decision, not_held};
 use crate::describe::{self, count, fields, short};
 use crate::session::Session;
 use crate::{files, terminal, timeline};
 use anyhow::Result;
+use quorate_client::Permit;
+use quorate_client::completeness::Completeness;
 use quorate_client::guards::Hindsight;
 use quorate_crypto::PublicKey;
-use quorate_export::AllowedGaps;
 use quorate_export::timeline::{Signers, When};
 use quorate_export::verify::{Findings, Held, Verified};
+use quorate_export::{AllowedGaps, dates};
 use quorate_protocol::proof::ProofError;
 use quorate_protocol::{Clearance, Id, Link, Name};
-use quorate_session::error::succeeded;
+use quorate_session::error::{Stop, succeeded};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -27,12 +30,17 @@ pub struct Args {
     /// /v1/roster before the proofs that need it
     #[arg(required = true)]
     files: Vec<PathBuf>,
-    /// Exit with code 8 unless every certificate is an approval, and 11 if the newest epoch known here
-    /// holds one; needs --genesis, or a committee that was founded or chosen on this machine
+    /// Ask a node whether these may be paid now. Exit with code 8 unless every certificate is an approval,
+    /// 11 if one is held, and 6 if no node answers; needs --genesis, or a committee that was founded or chosen on this machine
     // It makes the exit code a gate for payments. It is off because an auditor verifies rejections too. Turn
     // it on whenever a script acts on the result. See `journal/clients/bugs/t22-verify-exits-0.md`.
     #[arg(long)]
     approved: bool,
+    /// Accept an export that cannot show that no decision was cut out, such as one by a release before 0.10.0
+    // It lets an auditor check old exports in a script. It is off because whoever removes a decision can remove
+    // the signed list too. Turn it on for a file that you know to be old. See `journal/clients/signed-lists.md`.
+    #[arg(long)]
+    allow_unlisted: bool,
     /// Also show who could sign at this time, such as 2027-01-01T09:30:00Z, or on this day in UTC
     #[arg(long, value_name = "TIME", value_parser = When::parse)]
     at: Option<When>,
@@ -49,6 +57,10 @@ pub struct Args {
 
 pub async fn run(session: &Session, args: Args) -> Result<()> {
     let mut verified = read(session, &args.files, args.approved)?;
+    let mut permit = None;
+    if args.approved && verified.not_approved.is_none() {
+        permit = Some(verified.ask_nodes(&session.pins, session.client()?).await?);
+    }
     if let Some(at) = args.at {
         for (committee, findings) in &mut verified.committees {
             findings
@@ -56,14 +68,41 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
                 .map_err(|why| timeline::unanswered(*committee, why))?;
         }
     }
-    if let Some(csv) = &args.csv {
+    let doubt = doubt_of_completeness(&verified).filter(|_| !args.allow_unlisted && !args.approved);
+    if let Some(csv) = args.csv.as_ref().filter(|_| doubt.is_none()) {
         verified.report(&session.pins)?.write(&args.files, csv)?;
     }
-    let Verified { committees, seen, latest, unproven, not_approved, held, unvouched } = verified;
-    let only = latest.filter(|_| seen.len() == 1);
+    print(session, &verified)?;
+    if !args.approved {
+        return doubt.map_or(Ok(()), |why| Err(Stop::Undecided(why).into()));
+    }
+    verified.not_approved.map_or(Ok(()), succeeded).and(not_held(verified.held.gravest()))?;
+    // The exit code is the act, and the output may have waited for its reader.
+    if !permit.is_some_and(Permit::is_good) {
+        verified.ask_nodes(&session.pins, session.client()?).await?;
+    }
+    not_held(verified.held.gravest())
+}
+
+fn doubt_of_completeness(verified: &Verified) -> Option<String> {
+    verified.committees.values().find_map(|findings| {
+        findings.completeness.iter().find_map(|it| match it {
+            Completeness::Verified { .. } => None,
+            Completeness::Unknown(why) => Some(format!(
+                "the proofs are true, but a decision may have been cut out of the export of {}: {why}. \
+                 Make a new export, or pass --allow-unlisted",
+                findings.committee
+            )),
+        })
+    })
+}
+
+fn print(session: &Session, verified: &Verified) -> Result<()> {
+    let Verified { committees, seen, latest, unproven, held, unvouched, .. } = verified;
+    let only = latest.as_ref().filter(|_| seen.len() == 1);
     let json = json!({
         "committees": committees.values().collect::<Vec<_>>(),
-        "decision": only.as_ref().map(quorate_daemons::lines::to_json),
+        "decision": only.map(quorate_daemons::lines::to_json),
         "unproven": unproven,
         "held": held,
         "unvouched": unvouched,
@@ -73,11 +112,11 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
             .values()
             .map(|it| describe_findings(it, only.is_none() || !it.exports.is_empty()))
             .collect();
-        text.extend(only.as_ref().map(|certificate| {
+        text.extend(only.map(|certificate| {
             let last = committees[&certificate.epoch.committee()].last().clone();
             decision::show(certificate, &Hindsight::of(certificate, last))
         }));
-        text += &describe_held(&held);
+        text += &describe_held(held);
         for id in unvouched.iter().take(MOST_NAMED) {
             text += &format!("MAY BE HELD: {}, since {}.\n", short(*id), ProofError::Unvouched);
         }
@@ -85,15 +124,11 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
             let all = count(unvouched.len(), "approval");
             text += &format!("MAY BE HELD: {all} in all; --json lists them.\n");
         }
-        if unproven > 0 {
-            text += &format!("Listed without proof: {}.", count(unproven, "decision"));
+        if *unproven > 0 {
+            text += &format!("Listed without proof: {}.", count(*unproven, "decision"));
         }
         text
-    })?;
-    if !args.approved {
-        return Ok(());
-    }
-    not_approved.map_or(Ok(()), succeeded).and(not_held(held.gravest()))
+    })
 }
 
 /// Verifies an export, and makes a spreadsheet of it.
@@ -158,12 +193,15 @@ fn describe_findings(findings: &Findings, with_signers: bool) -> String {
         let headings = ["MEMBER", "EPOCHS", "LAST DECISION SIGNED", "KEY"];
         signers = terminal::indent(&terminal::listing(headings, seats(findings), ""));
     }
-    if !findings.exports.is_empty() {
-        facts.push((
-            "completeness",
-            "NOT VERIFIED: no signature shows that no decision was cut out".into(),
-        ));
-    }
+    facts.extend(findings.completeness.iter().map(|it| {
+        let verdict = match it {
+            Completeness::Verified { from_ms, until_ms } => {
+                format!("verified {}, by a node's signed list", dates::period(*from_ms, *until_ms))
+            }
+            Completeness::Unknown(why) => format!("NOT VERIFIED: {why}"),
+        };
+        ("completeness", verdict)
+    }));
     let claim = "claims to be whole";
     let silent = || vec![(claim, "NOT STATED by this export".into())];
     facts.extend(

@@ -117,7 +117,11 @@ fn its_backup_its_home_and_its_executors_state_keep_their_meaning() {
 fn check_files(version: u32) {
     let desk = unpack(version);
     desk.exits(0, "quorate fleet backup --verify backup", "is whole");
-    desk.exits(0, "quorate verify -c cluster.toml audit.jsonl", "verified treasury: 2 epochs");
+    desk.exits(
+        0,
+        "quorate verify -c cluster.toml audit.jsonl --allow-unlisted",
+        "verified treasury: 2 epochs",
+    );
     let quorate = restore(&desk);
 
     let show_at = |ms: Millis| {

@@ -38,7 +38,7 @@ fn its_export_gives_the_same_spreadsheet_and_its_plan_the_same_geneses() {
 }
 
 fn check_export_and_plan(desk: Desk) {
-    desk.ok("quorate verify -c cluster.toml audit.jsonl --csv again.csv");
+    desk.ok("quorate verify -c cluster.toml audit.jsonl --allow-unlisted --csv again.csv");
     assert_eq!(desk.read("again.csv"), desk.read("audit.csv"));
     desk.ok("QUORATE_HOME=new quorate committee pin plan.json -c cluster.toml --yes");
     for home in ["home", "new"] {

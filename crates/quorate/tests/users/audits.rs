@@ -2,6 +2,7 @@
 
 #[cfg(feature = "outside-tools")]
 mod clocks;
+mod completeness;
 mod spreadsheets;
 
 use crate::backup::{Stopper, UNPINNED};
@@ -26,31 +27,6 @@ pub fn after_the_gaps(desk: &Desk, quorate: &str) -> String {
         desk.ok("sleep 0.5");
     }
     panic!("a gap never ends");
-}
-
-#[test]
-fn an_export_is_never_verified_as_complete() {
-    let desk = treasury(ONE_NODE);
-    for payload in ["honest", "hidden"] {
-        desk.json(&format!(
-            "quorate decision open treasury {payload} --approve -k alice.key -k bob.key"
-        ));
-    }
-    desk.json("quorate audit export treasury --out audit.jsonl");
-    let whole = desk.read("audit.jsonl");
-    let kept = whole.lines().filter(|line| !line.contains(&hex::encode("hidden")));
-    let mut lines: Vec<Value> = kept.map(|line| line.parse().unwrap()).collect();
-    let count = lines.len() - 1;
-    lines[count]["end"]["lines"] = count.into();
-    desk.write("cut.jsonl", String::from_iter(lines.iter().map(|it| format!("{it}\n"))));
-
-    let verdict = desk.exits(0, "quorate verify cut.jsonl", "1 approved");
-    let about_completeness = Vec::from_iter(verdict.lines().filter(|it| it.contains("complete")));
-    assert!(matches!(about_completeness[..], [line] if line.contains("NOT VERIFIED")), "{verdict}");
-    assert_eq!(
-        desk.json("quorate verify cut.jsonl")["committees"][0]["completeness_verified"],
-        false
-    );
 }
 
 #[test]

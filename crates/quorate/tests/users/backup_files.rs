@@ -347,7 +347,9 @@ fn an_export_names_a_decision_whose_entry_has_no_good_copy_and_can_pass_it() {
     desk.exits(6, export, &format!("decision {lost}"));
     let written = desk.json(&format!("{export} --allow-gaps"));
     assert_eq!([&written["unproven"], &written["certificates"]], [1, 41]);
-    desk.exits(0, "quorate verify all.jsonl", "Listed without proof: 1 decision");
+    // No signature says that its entry was lost, so somebody may as well have removed its certificate.
+    desk.exits(6, "quorate verify all.jsonl", "no signed gap");
+    desk.exits(0, "quorate verify all.jsonl --allow-unlisted", "Listed without proof: 1 decision");
 }
 
 #[test]

@@ -131,7 +131,14 @@ fn verifying_offline_goes_by_the_newest_epoch_that_it_knows() {
 
     let stranger =
         format!("QUORATE_HOME=other quorate verify --cluster net/cluster.toml --genesis {genesis}");
-    desk.exits(0, &format!("{stranger} old.json stolen.json --approved"), "is approved");
+    assert!(
+        !desk.exits(0, &format!("{stranger} old.json stolen.json"), "is approved").contains("HELD")
+    );
+    desk.exits(
+        11,
+        &format!("{stranger} old.json stolen.json --approved"),
+        "rests on a revoked key",
+    );
     for files in [
         "new.json stolen.json",
         "old.json stolen.json sound.json new.json",

@@ -2,7 +2,7 @@
 
 use crate::backup::{
     RESTORED, Stopper, UNPINNED, approve, close_proving, connect, hand_the_fleet_to_dana,
-    remove_carol,
+    pardon_the_loss, remove_carol,
 };
 use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
 use crate::restores::{fleet_file, lose_and_restore, signed_for, with_a_vote_added};
@@ -375,6 +375,7 @@ fn assert_nothing_is_paid_on_the_receipt_after(nodes: u32, leave: &str) {
     desk.json("quorate fleet backup --out backup");
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
+    pardon_the_loss(&desk);
     let fetch = format!(
         "{PAYER} committee history treasury --out chain --timeout 60s &&
          {PAYER} decision certificate treasury {id} --out proof --timeout 60s"

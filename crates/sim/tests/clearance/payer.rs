@@ -1,12 +1,16 @@
 //! The shipped payer of the client core, on simulated replicas.
 //!
 //! A seed draws decisions, freezes, a theft, power cuts and restarts of the payer. It also makes reads
-//! fail, and drops the payer's calls in the middle of a read.
+//! fail, and drops the payer's calls in the middle of a read. In one test a balancer now and then
+//! answers every read of the committee with what it gave before.
 
 use super::{Story, THIEF, revoke_thief};
 use quorate_client_core::feed::{CheckedPage, FeedOptions, Payer, PayerOptions};
-use quorate_client_core::{Committees, Error, Learned, Live, Moment, Reader, Roster, Service};
+use quorate_client_core::{
+    Committees, Error, Fleet, Learned, Live, Moment, Reader, Roster, Service,
+};
 use quorate_crypto::PublicKey;
+use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{FeedQuery, Outcomes, Selection};
@@ -25,12 +29,26 @@ struct Network {
     stall_after: Cell<Option<u32>>,
     /// The payer's own clock, which only a stall moves.
     stalled_ms: Cell<Millis>,
+    /// While this is set, the two last answers are given again.
+    repeats: Cell<bool>,
+    last_read: Cell<Option<Live>>,
+    last_attestation: RefCell<Option<Attestation>>,
 }
 
 impl Network {
     fn new(seed: u64, is_calm: bool) -> Self {
         let (story, rng) = (Story::new(3, 1000).into(), StdRng::seed_from_u64(seed).into());
-        Self { story, rng, is_calm: is_calm.into(), stall_after: None.into(), stalled_ms: 0.into() }
+        let (stall_after, stalled_ms, repeats, last_read, last_attestation) = Default::default();
+        Self {
+            story,
+            rng,
+            is_calm: is_calm.into(),
+            stall_after,
+            stalled_ms,
+            repeats,
+            last_read,
+            last_attestation,
+        }
     }
 
     fn draw(&self, choices: u32) -> u32 {
@@ -68,10 +86,28 @@ impl Service for &Network {
     async fn pause(&self, _: u32) {}
 
     async fn live(&self, committee: Name) -> Result<Live, Error> {
+        if let Some(old) = self.last_read.get().filter(|_| self.repeats.get()) {
+            return Ok(old);
+        }
         let Reply::Committee(view) = self.ask(Request::Committee { committee }).await? else {
             panic!()
         };
+        self.last_read.set(Some(view.clone().into()));
         Ok(view.into())
+    }
+
+    async fn attestation(
+        &self,
+        nonce: Nonce,
+        committees: &[Name],
+        _: bool,
+    ) -> Result<Attestation, Error> {
+        if let Some(old) = self.last_attestation.borrow().clone().filter(|_| self.repeats.get()) {
+            return Ok(old);
+        }
+        let request = Request::Attest { nonce, committees: committees.into() };
+        let Reply::Attestation(attestation) = self.ask(request).await? else { panic!() };
+        Ok(self.last_attestation.borrow_mut().insert(*attestation).clone())
     }
 
     /// Its pages are short, so that a chain takes several.
@@ -89,7 +125,7 @@ impl Service for &Network {
 
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error> {
         match self
-            .ask(Request::Certificate { committee, id, generation_id: None, times: false })
+            .ask(Request::Certificate { committee, id, generation_id: None, times: true })
             .await?
         {
             Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => Ok(*it),
@@ -122,11 +158,15 @@ struct Program<'a> {
 impl<'a> Program<'a> {
     fn start(network: &'a Network, saved: Option<&str>) -> Self {
         let places = BTreeMap::from_iter(saved.map(|text| (0, text.parse().unwrap())));
-        let mut options = FeedOptions::new(Selection { proofs: true, ..Selection::default() });
+        let mut options =
+            FeedOptions::new(Selection { proofs: true, times: true, ..Selection::default() });
         options
             .after
             .extend(places.values().map(|it: &quorate_client_core::feed::Place| (0, it.bookmark)));
-        let roster = Roster::new(network.story.borrow().script.world.charter.trust());
+        let charter = network.story.borrow().script.world.charter.clone();
+        let nodes = charter.nodes.iter().map(|it| (it.id, it.key)).collect();
+        let fleet = Fleet { id: charter.network(), nodes, retired: Vec::new() };
+        let roster = Roster::new(charter.trust(), fleet);
         let (committees, limits) = (
             Arc::new(Committees::any()),
             PayerOptions { approvals_per_page: 1, allow_gaps: false },
@@ -150,7 +190,7 @@ impl<'a> Program<'a> {
 }
 
 /// Returns whether it saved a place that owed an approval, and whether it left one of the thief's unpaid.
-fn run(seed: u64) -> [bool; 2] {
+fn run(seed: u64, has_balancer: bool) -> [bool; 2] {
     const STEPS: usize = 160;
     let network = Network::new(seed, false);
     let mut program = Program::start(&network, None);
@@ -158,6 +198,7 @@ fn run(seed: u64) -> [bool; 2] {
     let (mut saved, mut has_owed, mut is_revoked) = (None::<String>, false, false);
     for step in 0..2 * STEPS {
         network.is_calm.set(step >= STEPS);
+        network.repeats.set(has_balancer && step < STEPS && step / 16 % 2 == 1);
         let mut story = network.story.borrow_mut();
         let is_frozen = story.script.epoch.config().frozen;
         match network.draw(32) {
@@ -204,6 +245,8 @@ fn run(seed: u64) -> [bool; 2] {
                 saved = Some(place.to_string());
             }
             Poll::Ready(Ok(None) | Err(Error::Failure(Failure::Unknown(_)))) | Poll::Pending => {}
+            // The old read is then behind a chain that the payer has verified, and it says so.
+            Poll::Ready(Err(Error::Invalid(_))) if network.repeats.get() => {}
             Poll::Ready(Err(why)) => panic!("seed {seed}: {why}"),
         }
     }
@@ -216,8 +259,30 @@ fn run(seed: u64) -> [bool; 2] {
 #[test]
 fn a_payer_pays_all_that_is_due_once_and_nothing_that_is_held() {
     let seeds = std::env::var("PAYER_SEEDS").map_or(12, |count| count.parse().unwrap());
-    let reached = Vec::from_iter((0..seeds).map(run));
+    let reached = Vec::from_iter((0..seeds).map(|seed| run(seed, false)));
     assert!((0..2).all(|case| reached.iter().any(|it| it[case])), "a case was never drawn");
+}
+
+#[test]
+fn so_it_does_behind_a_balancer_that_repeats_old_replies() {
+    let seeds = std::env::var("PAYER_SEEDS").map_or(12, |count| count.parse().unwrap());
+    (0..seeds).for_each(|seed| _ = run(seed, true));
+}
+
+#[test]
+fn the_witnesses_attest_a_committee_whose_shard_is_down() {
+    let mut story = Story::new(7, 1000);
+    story.rotate(0, |it| it.frozen = true);
+    let script = &mut story.script;
+    let replicas = script.replicas(0);
+    let witness = script.others(&replicas)[0];
+    script.cut_power(&replicas);
+    let (nonce, committees) = (Nonce([7; 16]), vec![script.epoch.committee()]);
+    let answer = script.insist(witness, Request::Attest { nonce, committees });
+    let Ok(Reply::Attestation(it)) = answer else { panic!("{answer:?}") };
+    assert_eq!((it.nonce, it.committees[0].hash), (nonce, script.epoch.hash()));
+    assert_eq!(it.receipt.key, script.world.charter.nodes[witness as usize].key);
+    assert!(it.receipt.key.verify(&it.message(), &it.receipt.signature));
 }
 
 /// The stall comes after each answer in turn, for a new approval and for one that is owed since a freeze.

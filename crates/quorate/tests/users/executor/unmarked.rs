@@ -110,7 +110,7 @@ fn every_payer_holds_the_approvals_of_a_key_that_left_in_a_freeze() {
     }
     desk.json(&format!("quorate decision certificate treasury {honest} --out rent.json"));
     for old in ["chain1.json", "chain2.json"] {
-        desk.exits(6, &format!("quorate verify --approved {old} loot.json"), "a newer chain");
+        desk.exits(HELD, &format!("quorate verify --approved {old} loot.json"), "left in a freeze");
         desk.ok(&format!("quorate verify --approved {old} rent.json"));
     }
     assert_eq!(desk.execute(HELD, "", "retired in an incident"), ["rent"]);
@@ -136,14 +136,12 @@ fn so_it_does_in_a_committee_that_has_revoked_another_key() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M32: ")]
-fn an_offline_verifier_holds_while_a_revocation_waits() {
+fn a_verifier_of_files_holds_while_a_revocation_waits() {
     let desk = treasury(ONE_NODE);
     desk.begin_recovery();
     let id = desk.approve("treasury", "loot", "carol bob");
     desk.run(&format!("quorate decision certificate treasury {id} --out loot.json"));
     desk.json("quorate committee history treasury --out chain.json");
     let (code, said) = desk.run("quorate verify --approved chain.json loot.json");
-    assert!(code != 0, "open bug M32: no file shows the hold");
     assert_eq!(code, HELD, "{said}");
 }
