@@ -67,6 +67,19 @@ impl Dates {
         }
     }
 
+    /// Rows that merged below level 7 kept no peak, so any of them may hide a spell of fast clocks. This
+    /// gives the first row a peak that reaches `now_ms`. A reader who asks for what happened before some
+    /// earlier time is then given all that is dated up to `now_ms`.
+    fn doubt_if_full(&self, merged: &mut Merged, now_ms: Millis) {
+        if self.rows.len() == MAX_ROWS {
+            let [(uptime_ms, _), (end_ms, _)] = [self.rows[0], self.rows[1]];
+            let reaching_now = now_ms.checked_signed_diff(end_ms).unwrap_or(i64::MAX);
+            let offset_ms =
+                merged.get(&uptime_ms).map_or(reaching_now, |it| it.offset_ms.max(reaching_now));
+            merged.insert(uptime_ms, Peak { offset_ms, has_fallen: true });
+        }
+    }
+
     /// A merged row hides that some of its dates were ahead. So if they have fallen, a row of no length
     /// comes before it, with the greatest date that it can have had.
     fn offsets(&self, merged: &Merged, now_ms: Millis, uptime_ms: Millis) -> Vec<DateOffset> {
@@ -111,6 +124,14 @@ impl ShardState {
         }
     }
 
+    /// Call this at the log's first entry of level 8. A log that began at level 7 has forgotten nothing.
+    pub(super) fn doubt_dates_of_level_6(&mut self) {
+        let saved = &mut self.saved;
+        if saved.v7.ledger_length_before > 0 {
+            saved.v6.dates.doubt_if_full(&mut saved.v7.merged_dates, saved.time_ms);
+        }
+    }
+
     /// As of the moment at which the clocks were `now`.
     pub fn dating(&self, now: Clocks) -> Dating {
         let dates = &self.saved.v6.dates;
@@ -123,7 +144,7 @@ impl ShardState {
 }
 
 /// Each hour of uptime ends in an outage of ten minutes. In one of them the clocks are a minute fast.
-/// Returns the true times of the entries that `--until` omits. The log is at level 7 from minute `upgrade`.
+/// Returns the true times of the entries that `--until` omits. The log leaves level 6 for level 8 at minute `upgrade`.
 #[cfg(test)]
 fn omitted_by_a_full_table(upgrade: u64) -> Vec<Millis> {
     const HOUR_MS: Millis = 3_600_000;
@@ -131,6 +152,9 @@ fn omitted_by_a_full_table(upgrade: u64) -> Vec<Millis> {
     let mut entries = Vec::new();
     for minute in 0..300 * 60 {
         let error_ms = if (610..620).contains(&minute) { 60_000 } else { 0 };
+        if minute == upgrade {
+            dates.doubt_if_full(&mut merged, time_ms);
+        }
         dates.uptime_ms += 60_000;
         time_ms += if minute % 60 == 0 { 660_000 + minute } else { 60_000 };
         dates.note(time_ms + error_ms, (minute >= upgrade).then_some(&mut merged));
@@ -153,7 +177,6 @@ fn a_full_table_forgets_no_spell_of_fast_clocks_and_invents_none() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M91")]
 fn nor_does_one_that_filled_before_the_upgrade() {
-    assert_eq!(omitted_by_a_full_table(299 * 60).first(), None, "open bug M91");
+    assert_eq!(omitted_by_a_full_table(299 * 60).first(), None);
 }

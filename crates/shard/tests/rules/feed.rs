@@ -124,21 +124,31 @@ fn nor_does_it_excuse_the_oldest_outcome_that_it_keeps() {
     assert_eq!(page_without_the_oldest_outcome(Shard::new("a", 1)), Err(Unknown::Busy.into()));
 }
 
+/// Level 6 did not note which outcome was the last that the retention dropped. So a reader is told of a gap
+/// whether the retention or a fault has taken the outcome that it lacks, and is told the same cause.
 #[test]
-#[should_panic(expected = "open bug B6")]
-fn nor_one_that_was_archived_below_level_7() {
-    let shard = Shard::of_format(6, Limits::default(), crate::shard::config("a", 1));
-    let answer = page_without_the_oldest_outcome(shard);
-    assert!(!matches!(answer, Ok(Reply::Outcomes(_))), "open bug B6: {answer:?}");
+fn below_level_7_the_loss_of_the_oldest_outcome_reads_like_its_retention() {
+    let of_level_6 = || Shard::of_format(6, Limits::default(), crate::shard::config("a", 1));
+    let (mut aged, _) = archiving_on(of_level_6());
+    age_out(&mut aged);
+    for answer in [page(&aged, Some(23)), page_without_the_oldest_outcome(of_level_6())] {
+        let Ok(Reply::Outcomes(page)) = answer else { panic!("{answer:?}") };
+        assert_eq!(page.gap, Some(GapCause::Retention));
+    }
 }
 
-fn page_without_the_oldest_outcome(shard: Shard) -> Answer {
-    let (mut shard, _) = archiving_on(shard);
+/// Lets the retention drop all that is archived.
+fn age_out(shard: &mut Shard) {
     for _ in 0..4 {
         shard.wait(LIFE_MS);
         shard.command(Command::Age { lived_ms: LIFE_MS, retention_ms: LIFE_MS });
     }
     shard.disk.parts.clear();
+}
+
+fn page_without_the_oldest_outcome(shard: Shard) -> Answer {
+    let (mut shard, _) = archiving_on(shard);
+    age_out(&mut shard);
     let [oldest, _] = [(); 2].map(|()| {
         let item = shard.open('a').unwrap();
         shard.vote(&item, 'a', Choice::Approve).unwrap();

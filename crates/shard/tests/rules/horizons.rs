@@ -171,6 +171,27 @@ fn a_loss_of_an_earlier_format_ends_at_the_upgrade_and_what_it_dropped_keeps_its
     );
 }
 
+/// Each outage adds a row to the table of dates, which is full at 128.
+#[test]
+fn at_level_8_a_table_of_dates_that_may_have_merged_at_level_6_cuts_off_nothing_before_then() {
+    for (first_format, outages, is_doubted) in [(6, 140, true), (6, 100, false), (7, 140, false)] {
+        let mut shard = Shard::of_format(first_format, Limits::default(), config("ab", 2));
+        let early_ms = shard.now + LIFE_MS;
+        for _ in 0..outages {
+            shard.wait(LIFE_MS);
+            shard.now += LIFE_MS;
+            shard.settle_time();
+        }
+        let upgraded_ms = shard.now;
+        shard.format = 8;
+        shard.wait(DAY_MS);
+        shard.restart();
+        let (dating, now_ms) = (history(&mut shard).dating.unwrap(), shard.now);
+        assert_eq!(dating.latest_date_ms(early_ms, now_ms) >= upgraded_ms, is_doubted);
+        assert_eq!(dating.latest_date_ms(now_ms - LIFE_MS, now_ms), now_ms - LIFE_MS);
+    }
+}
+
 #[test]
 fn no_date_is_before_the_earliest_of_its_true_time_however_often_the_clocks_are_set() {
     use rand::{Rng, SeedableRng};

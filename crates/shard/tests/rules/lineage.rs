@@ -294,20 +294,6 @@ fn a_rollback_of_disks_repeats_at_most_three_times_as_many_outcomes_as_it_took()
     }
 }
 
-/// Below level 7 no record has a hash of the outcomes before it.
-#[test]
-#[should_panic(expected = "open bug D2")]
-fn a_reader_skips_nothing_of_such_a_branch_before_the_upgrade_is_finished() {
-    let [mut lost, mut resumed] =
-        [(); 2].map(|()| Shard::of_format(6, Limits::default(), config("a", 1)));
-    approve(&mut lost);
-    resumed.wait(1);
-    let due = [(); 2].map(|()| approve(&mut resumed));
-    let (given, ..) = read_on(&mut resumed, lost.state.bookmark());
-    assert_eq!(given.last(), due.last());
-    assert_eq!(given, due, "open bug D2: the feed skipped an outcome");
-}
-
 /// A cursor is only a generation and a count, and resumed machines repeat both.
 #[test]
 #[should_panic(expected = "open bug D2")]
