@@ -2,7 +2,9 @@
 
 use crate::files::{CERTIFICATE, CERTIFICATE_KEY, CLUSTER_FILE, JOINING, MACHINES, REVIVING};
 use crate::founding::found_local;
-use crate::{Expected, LocalCluster, LocalOptions, Retention, layout, machines, revival};
+use crate::{
+    Expected, LocalCluster, LocalOptions, Retention, layout, machines, migration, revival,
+};
 use anyhow::{Context, Result, ensure};
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::{MAX_NODES, Node};
@@ -114,6 +116,20 @@ enum Command {
         // `journal/storage/bugs/r6-no-keys-to-close-proving.md`.
         #[arg(long)]
         close_proving: bool,
+    },
+    /// Bring the stopped nodes of release 0.8.0 or earlier to a level at which this release runs
+    ///
+    /// Without --yes it only shows which committees' approvals that will hold.
+    Migrate {
+        /// The directory of a local cluster, all of whose nodes are migrated
+        #[arg(long, required_unless_present = "config")]
+        dir: Option<PathBuf>,
+        /// The configuration file of a single node to migrate
+        #[arg(long, value_name = "FILE", conflicts_with = "dir")]
+        config: Option<PathBuf>,
+        /// Migrate, which cannot be undone, and vouch that each node last ran on its data directory
+        #[arg(long, short)]
+        yes: bool,
     },
     /// Add nodes to a local cluster, and wait until the shards have spread over them
     Grow {
@@ -253,6 +269,13 @@ pub fn run(args: Args) -> Result<()> {
             let (start, file) =
                 (fleet.map_or_else(local, |_| copy_advice(&dir)), dir.join(CLUSTER_FILE));
             format!("{restored}\n{start}\nClients need the new {}.", file.display())
+        }
+        Command::Migrate { dir, config, yes } => {
+            let mut config_files = Vec::from_iter(config);
+            if let Some(dir) = dir {
+                config_files.extend(At { dir }.open()?.status().into_iter().map(|it| it.config));
+            }
+            migration::migrate(&config_files, yes)?
         }
         Command::Grow { at, nodes } => format!("Nodes {:?} joined.", at.open()?.grow(nodes.get())?),
         Command::Remove(Chosen { at, ids }) => {

@@ -29,6 +29,7 @@ mod health;
 mod layout;
 mod local;
 mod machines;
+mod migration;
 mod ports;
 mod process;
 mod retention;

@@ -1,8 +1,8 @@
 //! A data directory belongs to one node of one network and has one level. Its file `owner` says so.
 
-use crate::data_dir::{WITNESS_STORE, lacks_ledgers, mark_blank};
+use crate::data_dir::{WITNESS_STORE, has_own_file, lacks_ledgers, mark_blank};
 use crate::private;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorate_core::LOG_DIR;
 use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
@@ -22,12 +22,14 @@ const FIRST_FORMAT_WITH_TWINS: Level = 4;
 /// The release before speaks this level too. If it found a higher one in a directory that had never met the
 /// fleet, it would raise the whole fleet to that level with no order.
 const BELOW_THE_FLOOR: Level = OLDEST_LEVEL - 1;
+const MIGRATE: &str = "and this release runs only at level 7 or later. Stop every node, and run \
+    `quorate cluster migrate --dir DIR` for a local cluster, or `quorate cluster migrate --config FILE` \
+    with each node's node.toml. A fleet at level 6 can instead go through release 0.9.0 and its \
+    `quorate fleet finish-upgrade`, with no outage";
 
-/// Creates and locks the directory, and makes it private. Another node's state would make two replicas of one.
-///
-/// For a restored fleet, `network` is the id of its restore.
-pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
-    Ok(open_up_to(LEVEL, dir, network, id)?.0)
+/// Creates and locks a directory for a restored fleet's data. `restore` is the id of that restore.
+pub fn open(dir: &Path, restore: Hash, id: NodeId) -> Result<RealDisk> {
+    Ok(open_between(LEVEL, LEVEL, dir, restore, id)?.0)
 }
 
 fn claim(level: Level, network: Hash, id: NodeId) -> String {
@@ -47,8 +49,65 @@ pub fn raise(dir: &Path, level: Level, network: Hash, id: NodeId) -> Result<()> 
     private::write(&dir.join(OWNER), &sealed)
 }
 
-/// The same as [`open`], for a node that speaks up to the level `newest`. It also gives the directory's.
+/// Creates and locks the directory, and makes it private. Another node's state would make two replicas of one.
+///
+/// For a restored fleet, `network` is the id of its restore. The node speaks up to the level `newest`.
+/// This also gives the directory's level, which is 0 until it has taken its fleet's.
 pub fn open_up_to(
+    newest: Level,
+    dir: &Path,
+    network: Hash,
+    id: NodeId,
+) -> Result<(RealDisk, Level)> {
+    if let Some(level) = level_of_old_data(dir, network, id)? {
+        bail!("{} holds data of level {level}, {MIGRATE}", dir.display());
+    }
+    let (disk, level) = open_between(BELOW_THE_FLOOR, newest, dir, network, id)?;
+    Ok((disk, if level < OLDEST_LEVEL { 0 } else { level }))
+}
+
+/// The level that this node's claim names, if no node runs at it and the directory holds data. This writes nothing.
+pub fn level_of_old_data(dir: &Path, network: Hash, id: NodeId) -> Result<Option<Level>> {
+    let is_filled = has_own_file(&dir.join(WITNESS_STORE))? || has_own_file(&dir.join(LOG_DIR))?;
+    Ok(claimed_level(dir, network, id).filter(|level| is_filled && *level < OLDEST_LEVEL))
+}
+
+/// The higher of what the claim and its copy say. A file that cannot be read is judged when the directory is opened.
+pub fn claimed_level(dir: &Path, network: Hash, id: NodeId) -> Option<Level> {
+    let claims = [OWNER, OWNER_COPY].map(|name| fs::read_to_string(dir.join(name)));
+    let names = |level: &Level| {
+        let wanted = claim(*level, network, id);
+        claims.iter().flatten().any(|found| found.trim() == wanted)
+    };
+    (1..=Level::MAX).rev().find(names)
+}
+
+/// Whether a node whose list of peers has the level `listed` last ran in a fleet below the floor, and its
+/// directory of the level `claimed` has not been migrated since.
+///
+/// That directory may be a bare mount point. A start on it would raise the list's level, and the release
+/// before would then raise the true disk and its fleet.
+pub fn is_of_an_old_fleet(listed: Level, claimed: Level) -> bool {
+    listed > 0 && listed.max(claimed) < OLDEST_LEVEL
+}
+
+/// Refuses to start a node that [is of an old fleet](is_of_an_old_fleet).
+pub fn check_list(listed: Level, claimed: Level) -> Result<()> {
+    ensure!(
+        !is_of_an_old_fleet(listed, claimed),
+        "this node last ran at level {listed}, {MIGRATE}"
+    );
+    Ok(())
+}
+
+/// Claims the directory for the oldest level at which a node runs.
+pub fn migrate(dir: &Path, network: Hash, id: NodeId) -> Result<()> {
+    open_between(OLDEST_LEVEL, LEVEL, dir, network, id).map(drop)
+}
+
+/// Opens the directory, and leaves its claim at the level `least` or higher.
+fn open_between(
+    least: Level,
     newest: Level,
     dir: &Path,
     network: Hash,
@@ -70,7 +129,7 @@ pub fn open_up_to(
             found => Some(found?),
         };
         let claims = [copy.clone(), found.clone().map(text)];
-        let level = claims.iter().flatten().filter_map(level_in).fold(BELOW_THE_FLOOR, Level::max);
+        let level = claims.iter().flatten().filter_map(level_in).fold(least, Level::max);
         let ours = owner(level);
         let has_seal_of =
             |claim: &String| found.as_ref().is_some_and(|it| it.ends_with(seal(claim).as_bytes()));
@@ -256,7 +315,7 @@ mod tests {
                 fs::create_dir(dir.path().join(store)).unwrap();
                 ["log", "twin"].iter().for_each(|kind| fs::write(file(store, *kind), "").unwrap());
             }
-            open(dir.path(), Hash::ZERO, 7).unwrap();
+            migrate(dir.path(), Hash::ZERO, 7).unwrap();
             for store in ["log", "witness"] {
                 assert_eq!(["log", "twin"].map(|it| file(store, it).exists()), [true, keeps_them]);
             }
@@ -264,7 +323,7 @@ mod tests {
     }
 
     #[test]
-    fn an_older_directory_is_claimed_for_this_format_and_a_newer_one_is_left_alone() {
+    fn an_empty_directory_is_not_raised_by_opening_it_and_a_newer_one_is_left_alone() {
         for (found, left, opens) in [
             (1, BELOW_THE_FLOOR, true),
             (OLDEST_LEVEL, OLDEST_LEVEL, true),
@@ -274,7 +333,7 @@ mod tests {
             let dir = tempfile::tempdir().unwrap();
             let owner = |format| format!("quorate/{format} node 7 of network {}\n", Hash::ZERO);
             fs::write(dir.path().join(OWNER), owner(found)).unwrap();
-            assert_eq!(open(dir.path(), Hash::ZERO, 7).is_ok(), opens);
+            assert_eq!(open_up_to(LEVEL, dir.path(), Hash::ZERO, 7).is_ok(), opens);
             assert_eq!(
                 fs::read_to_string(dir.path().join(OWNER)).unwrap().trim(),
                 owner(left).trim()

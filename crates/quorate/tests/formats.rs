@@ -11,6 +11,8 @@ mod desk;
 #[path = "upgrade/floor.rs"]
 mod floor;
 mod ledger;
+#[path = "upgrade/migration.rs"]
+mod migration;
 #[path = "upgrade/open.rs"]
 mod open;
 #[path = "upgrade/restored.rs"]
@@ -19,7 +21,8 @@ mod upgrade;
 #[path = "upgrade/users.rs"]
 mod users;
 
-use desk::{BINARY, Desk};
+use desk::Desk;
+use migration::opens_its_directory;
 use quorate_client::ClusterFile;
 use quorate_core::{Core, Now, Settings, Tuning};
 use quorate_crypto::{BulkVerifier, SecretKey};
@@ -31,8 +34,6 @@ use quorate_protocol::{
 };
 use quorate_store::{Options, RealDisk, Store};
 use serde_json::{Value, from_value};
-use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
@@ -261,27 +262,6 @@ fn an_inherited_checkpoint_of_another_shard_or_index_is_damage() {
 }
 
 #[test]
-fn a_node_accepts_the_directory_as_its_own() {
-    assert!(opens_its_directory(&copy_of_fixture()));
-}
-
-fn opens_its_directory(desk: &Desk) -> bool {
-    desk.write(
-        "node.toml",
-        "id = 0\nkey = 'node.key'\ncharter = 'charter.json'\ndata_dir = 'data'\n\
-         peer_listen = '127.0.0.1:0'\nclient_listen = '127.0.0.1:0'\n",
-    );
-    let mut command = Command::new(BINARY);
-    command.args(["node", "--config"]).arg(desk.path("node.toml")).stderr(Stdio::piped());
-    let mut node = command.spawn().unwrap();
-    let log = BufReader::new(node.stderr.take().unwrap()).lines().map(Result::unwrap);
-    let opened = log.inspect(|line| println!("{line}")).any(|it| it.contains("opened the data"));
-    node.kill().unwrap();
-    node.wait().unwrap();
-    opened
-}
-
-#[test]
 fn exports_signed_files_and_pins_are_still_read() {
     let desk = copy_of_fixture();
     let verify = |files, saying| {
@@ -304,22 +284,10 @@ fn exports_signed_files_and_pins_are_still_read() {
 
 #[test]
 fn a_backup_and_the_files_of_version_2_are_still_read() {
-    [true, false].into_iter().for_each(check_files_of_version_2);
-}
-
-/// No key is left that could pardon the loss. So it is paid only at level 6, which asks for no pardon.
-fn check_files_of_version_2(is_held: bool) {
     let desk = Desk::new();
     desk.ok(&format!("tar xJf '{FIXTURE}/../v2-backup/files.tar.xz' --no-same-owner"));
     desk.exits(0, "quorate fleet backup --verify backup", "is whole");
     desk.ok("quorate cluster restore --from backup --dir net");
-    if !is_held {
-        let path = "net/nodes/0/node.peers.json";
-        let mut peers: serde_json::Value =
-            quorate_protocol::checked::open(&desk.read(path)).unwrap().value;
-        peers["data_format"] = 6.into();
-        desk.write(path, quorate_protocol::checked::seal(&peers));
-    }
     desk.ok("quorate cluster up --dir net");
     let run = |line: &str| desk.ok(&format!("QUORATE_CLUSTER=net/cluster.toml quorate {line}"));
     assert!(run("verify chain.json audit.jsonl").contains("verified treasury: 2 epochs"));
@@ -341,14 +309,9 @@ fn check_files_of_version_2(is_held: bool) {
     desk.write("done", "");
     execute("executor.json");
     assert_eq!(desk.read("done"), "", "its bookmark is past the approval");
-    if is_held {
-        let pay = format!(
-            "QUORATE_CLUSTER=net/cluster.toml quorate {}",
-            executor("new.json --from-start")
-        );
-        desk.exits(11, &pay, "--pardon lost");
-        return assert_eq!(desk.read("done"), "");
-    }
-    execute("new.json --from-start");
-    assert!(desk.read("done").contains("paid"));
+    // No key is left that could pardon the loss.
+    let pay =
+        format!("QUORATE_CLUSTER=net/cluster.toml quorate {}", executor("new.json --from-start"));
+    desk.exits(11, &pay, "--pardon lost");
+    assert_eq!(desk.read("done"), "");
 }

@@ -18,7 +18,7 @@ fn its_copy_mends_its_owner_file() {
     let (owner, committee) = (desk.read("data/owner"), name("treasury"));
     desk.write("data/owner", "damaged");
     assert!(opens_its_directory(&desk));
-    assert_eq!(desk.read("data/owner").trim(), owner.trim().replace("quorate/5", "quorate/6"));
+    assert_eq!(desk.read("data/owner").trim(), owner.trim().replace("quorate/5", "quorate/7"));
 
     let desk = unpack();
     let live = Node::start_at(&desk, time(&desk, "stopped")).ask(Request::Committee { committee });

@@ -1,0 +1,144 @@
+//! A fleet that the last release runs at level 6: no new node raises it, and the migration does.
+
+use crate::harness::{BINARY, Network, until};
+use crate::shell_in;
+use quorate_cluster::{LocalCluster, LocalOptions};
+use quorate_protocol::checked;
+use std::path::Path;
+
+const REFUSAL: &str = "runs release 0.9.0 at level 6";
+
+/// That release founds or restores a network at level 7, but runs at the level that a node's list of peers names.
+fn lower_to_level_6(cluster: &Path, id: u32) {
+    let path = cluster.join(format!("nodes/{id}/node.peers.json"));
+    let text = std::fs::read_to_string(&path).unwrap();
+    let mut list: serde_json::Value = checked::open(&text).unwrap().value;
+    list["data_format"] = 6.into();
+    std::fs::write(&path, checked::seal(&list)).unwrap();
+}
+
+fn fleet_at_level_6(nodes: u32) -> (Network, impl Fn(&str) -> String + use<>) {
+    let dir = tempfile::tempdir().unwrap();
+    let options = LocalOptions { nodes, replicas: 3, shards: Some(2), ..LocalOptions::default() };
+    let cluster = LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap();
+    (0..nodes).for_each(|id| lower_to_level_6(dir.path(), id));
+    let sh = shell_in(dir.path());
+    let network = Network::of(cluster, dir);
+    sh(r#""$old" cluster up --dir ."#);
+    (network, sh)
+}
+
+impl Network {
+    fn is_at_level_6(&self, id: u32) -> bool {
+        let owner = std::fs::read_to_string(self.data_dir(id).join("owner")).unwrap();
+        owner.starts_with("quorate/6 ")
+    }
+}
+
+/// Of two nodes, either may be the one that calls. So the new node is tried as the first and as the last.
+#[test]
+fn a_new_node_raises_no_fleet_at_level_6_and_nor_does_the_last_release_on_its_files() {
+    let (network, sh) = fleet_at_level_6(3);
+    for id in [0, 2] {
+        sh(&format!(r#""$old" fleet can-stop {id} --wipe --wait 5min"#));
+        network.cluster.stop(id).unwrap();
+        sh(&format!("rm -r nodes/{id}/data nodes/{id}/node.peers.json"));
+        network.cluster.start(id).unwrap();
+        for peer in (0..3).filter(|peer| *peer != id) {
+            let is_refusal =
+                |line: &str| line.contains(REFUSAL) && line.contains(&format!("peer={peer}"));
+            until("it refuses that peer", || network.log(id).lines().any(is_refusal));
+        }
+        network.cluster.stop(id).unwrap();
+        sh(&format!(
+            r#""$old" cluster start --dir . {id}; "$old" fleet status --healthy --wait 5min"#
+        ));
+        assert!((0..3).all(|id| network.is_at_level_6(id)));
+    }
+}
+
+#[test]
+fn one_migrated_node_raises_no_other_and_all_go_on_once_the_rest_are_migrated() {
+    let (network, sh) = fleet_at_level_6(3);
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
+    let said = sh(r#"! "$new" cluster migrate --dir . --yes 2>&1"#);
+    assert!(said.contains("stop node 0 before you migrate it"), "{said}");
+
+    sh(r#""$old" fleet can-stop 1 --wait 5min"#);
+    network.cluster.stop(1).unwrap();
+    sh(r#""$new" cluster migrate --config nodes/1/node.toml --yes"#);
+    network.cluster.start(1).unwrap();
+    until("it refuses both peers", || network.log(1).matches(REFUSAL).count() >= 2);
+    network.work(&mut committees);
+    assert!(network.is_at_level_6(0) && network.is_at_level_6(2));
+
+    network.kill(0..3);
+    let said = sh(r#"! "$new" cluster up --dir . 2>&1"#);
+    assert!(said.contains("quorate cluster migrate --dir"), "{said}");
+    network.kill(0..3);
+    let said = sh(r#""$new" cluster migrate --dir . --yes"#);
+    assert!(said.contains("holds no committee's approvals") && !said.contains("node 1:"), "{said}");
+    network.heal();
+    network.check(&committees);
+    network.quorate("fleet status --healthy --wait 5min");
+    network.quorate("fleet finish-upgrade --key fleet/operator.key --yes");
+    network.check(&committees);
+}
+
+#[test]
+fn the_review_names_the_committees_that_the_migration_holds() {
+    let (network, sh) = fleet_at_level_6(3);
+    sh(r#"for who in a b g; do "$old" key generate $who.key; done
+        for name in quiet stray reported settled; do
+            "$old" committee found $name a.pub b.pub --threshold 1 --guardian g.pub -k g.key -k a.key -k b.key -y
+        done
+        "$old" rotation propose stray --revoke b.pub --approve -k a.key -y
+        "$old" rotation propose reported --revoke b.pub -k g.key -y
+        "$old" rotation propose settled --revoke b.pub -k g.key -y
+        "$old" rotation propose settled --pardon b.pub --approve -k a.key -k b.key -y"#);
+    network.kill(0..3);
+    let said = sh(r#""$new" cluster migrate --dir . --yes"#);
+    assert!(said.contains("that are reported there: reported\n"), "{said}");
+    network.heal();
+    for name in ["quiet", "stray", "reported", "settled"] {
+        let open = format!("decision open {name} rent --reference rent --approve -k a.key -y");
+        let said = sh(&format!(r#""$new" {open} 2>&1 || true"#));
+        assert!(
+            said.contains("approved") && said.contains("HELD") == (name == "reported"),
+            "{said}"
+        );
+    }
+}
+
+#[test]
+fn the_review_names_a_committee_whose_pardon_came_before_a_second_restore() {
+    let (first, sh) = fleet_at_level_6(3);
+    sh(r#""$old" key generate a.key
+        for name in once twice; do "$old" committee found $name a.pub --threshold 1 -k a.key -y; done"#);
+    let (mut fleets, mut last) = (Vec::new(), ".");
+    for (next, pardoning) in [("two", "once twice"), ("three", "twice")] {
+        sh(&format!(
+            r#""$old" fleet backup --out {next}.backup -c {last}/cluster.toml
+            "$old" cluster down --dir {last}; "$old" cluster restore --from {next}.backup --dir {next}"#
+        ));
+        let dir = first.dir.path().join(next);
+        (0..3).for_each(|id| lower_to_level_6(&dir, id));
+        let cluster = LocalCluster::open(BINARY.as_ref(), &dir).unwrap();
+        fleets.push(Network::of(cluster, tempfile::tempdir().unwrap()));
+        sh(&format!(
+            r#"export QUORATE_CLUSTER={next}/cluster.toml; "$old" cluster up --dir {next}
+            "$old" fleet close-proving -k fleet/operator.key -y --timeout 60s
+            for name in {pardoning}; do "$old" rotation propose $name --pardon lost --approve -k a.key -y; done"#
+        ));
+        last = next;
+    }
+    let said = sh(r#""$old" cluster down --dir three; "$new" cluster migrate --dir three --yes"#);
+    assert!(said.contains("or was founded after it: once\n"), "{said}");
+    fleets[1].heal();
+    for name in ["once", "twice"] {
+        let open = format!("decision open {name} rent --reference rent --approve -k a.key -y");
+        let said = sh(&format!(r#""$new" {open} -c three/cluster.toml 2>&1 || true"#));
+        assert!(said.contains("approved") && said.contains("HELD") == (name == "once"), "{said}");
+    }
+}
