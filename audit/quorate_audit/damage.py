@@ -2,8 +2,8 @@
 
 A node is past repair if its open segment and that segment's twin have lost the same record. The
 segment loses a record to two wrong bytes, since one is corrected. So the twin's bytes are drawn
-from its other records. All other damage is drawn freely. The formats are those of
-crates/store/README.md.
+from its other records. No peer has a roll, so one of its three copies stays sound. All other
+damage is drawn freely. The formats are those of crates/store/README.md.
 """
 
 from collections.abc import Collection, Iterator
@@ -11,6 +11,7 @@ from pathlib import Path
 from random import Random
 
 FLIPPED_BYTES = 8
+_COPIES_OF_A_ROLL = 3
 _PREAMBLE_BYTES, _FRAME_HEADER_BYTES, _BATCH_HEADER_BYTES = 16, 12, 16
 
 
@@ -18,8 +19,12 @@ def damage(data: Path, rng: Random) -> None:
     """Damages the written part of each file in the folders of this data directory."""
     sound = {path: path.read_bytes() for path in sorted(data.glob("*/**/*")) if path.is_file()}
     flipped: dict[Path, list[int]] = {}
+    # The copies of a roll have consecutive numbers, so just one leaves this remainder.
+    sound_roll = rng.randrange(_COPIES_OF_A_ROLL)
     # A segment sorts before its twin.
     for path, content in sound.items():
+        if path.suffix == ".roll" and int(path.stem) % _COPIES_OF_A_ROLL == sound_roll:
+            continue
         spared: set[int] = set()
         if path.suffix == ".twin" and (segment := path.with_suffix(".log")) in sound:
             spared = _last_copies(content, sound[segment], flipped[segment])

@@ -1,4 +1,4 @@
-"""The check's own damage leaves out one case, which is past repair, and no other."""
+"""The check's own damage leaves out what is past repair, and nothing else."""
 
 from pathlib import Path
 from random import Random
@@ -50,3 +50,16 @@ def test_an_open_segment_and_its_twin_never_lose_the_same_record(tmp_path: Path)
 
 def test_a_sealed_one_and_its_twin_do(tmp_path: Path) -> None:
     assert (2, 0) in beside_a_spoilt_copy(tmp_path, is_sealed=True)
+
+
+def test_any_one_copy_of_a_roll_stays_sound(tmp_path: Path) -> None:
+    (tmp_path / "log").mkdir()
+    copies = [tmp_path / f"log/{number}.roll" for number in (7, 8, 9)]
+    survivors = set()
+    for seed in range(20):
+        for path in copies:
+            path.write_bytes(HEAD)
+        damage(tmp_path, Random(seed))
+        [sound] = [path for path in copies if path.read_bytes() == HEAD]
+        survivors.add(sound)
+    assert survivors == set(copies)
