@@ -174,6 +174,7 @@ fn history_that_no_replica_has_reads_interrupted_and_holds_nobody_back() {
     script.world.sleep(5000);
     assert_eq!(script.certify(1, &fresh), Ok(Outcome::Approved));
     assert_eq!(script.outcome(1, &never_sent), Err(Refusal::Interrupted), "it cannot tell");
+    assert_eq!(script.outcome_in_its_generation(1, &never_sent), Err(Refusal::Interrupted));
     assert_eq!(
         script.outcome_in_its_generation(1, &later),
         Err(Refusal::NoSuchItem),
