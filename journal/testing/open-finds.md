@@ -11,7 +11,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 | M13 | Record hashes with each rotation, which would cure both of its tests |
 | D2 | Keep a hash beside a watch's cursor |
 | M112 | Record a wipe in the ledger. For a rollback, have a founding sign a time to submit by. Holding a fleet that comes back at level 6 could also hold those that 0.8.0 founded |
-| M32, M36 | Refuse the read of a payer of 0.8.0 during a hold, as `grpc/older.rs` does for other answers. That client could then neither veto nor pardon |
+| M32, M36 | Refuse the read of a payer of 0.8.0 during a hold. That client could then neither veto nor pardon |
 | E8 | Have `may_have_had_other_directories` also test `has_started`. Every single node and every fleet that upgrades from 0.8.0 all at once would then wait for `--trust-disk`, so we did not |
 | B13 | Rewrite each unlabelled segment after the upgrade |
 | P1 | Have the service keep a hash of each payload. A look by the libraries [was tried and undone](../clients/bugs/p1-a-killed-open-is-made-twice.md#another-machine) |
@@ -44,8 +44,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ## Known only from reading
 
-- Below level 7, B20, C19 and E6 remain. Dates still judge a rotation after a backup by a release before 0.8.0.
-- M29's wait, M64's wait, M63's refusal, B13's labels on disk, M46's question to peers and E8's rules for the list of peers are not behind level 7. No test has 0.8.0 read a labelled segment.
+- Dates still judge a rotation after a backup by a release before 0.8.0.
 - A node stays blank while any of its replicas is unsure, so one lost shard can keep it from counting for orders.
 - With any item open, the room that a checkpoint needs is now doubled, which may stall one on a disk with no spare room.
 - A restore of the same backup at other addresses is not seen when proving is closed.

@@ -12,7 +12,7 @@ We also weighed never merging a row that has fallen. But a row can merge while i
 
 **Cost.** Up to 128 more pairs in a checkpoint. An export that ends within such a row lists all of that row's decisions.
 
-**Left.** Rows that merged below level 7 have forgotten. So has one whose spell still lasts, until the clocks are corrected, though the reader's clock is right.
+**Left.** Rows that merged below level 7 have forgotten, so [level 8 doubts them all](../../fleet/the-floor-at-level-7.md#two-rows-that-outlive-level-6). That misses only a forgotten spell whose dates lay beyond the upgrade itself. A row has also forgotten if its spell still lasts, until the clocks are corrected, though the reader's clock is right.
 
 **Test.** `dates::a_full_table_forgets_no_spell_of_fast_clocks_and_invents_none`, in the shard crate, fails without that record.
-`nor_does_one_that_filled_before_the_upgrade` is expected to fail. A checkpoint of level 6 has no place for the record.
+`nor_does_one_that_filled_before_the_upgrade` was expected to fail until level 8. A checkpoint of level 6 has no place for the record.
