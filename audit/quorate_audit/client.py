@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from .record import WRITES, Call, Recorder, now
 from .surfaces import Surfaces, surfaces_for
-from .wire import Json, submit_by_ms_of
+from .wire import Json, stamp, submit_by_ms_of, with_stamps
 
 HEDGE_AFTER_S = 0.7
 RETRY_PAUSE_S = 0.25
@@ -148,6 +148,11 @@ class Client:
             await asyncio.sleep(RETRY_PAUSE_S)
             if attempt.done() and _is_answered(attempt.result()):
                 return attempt.result()
+
+    async def stamped(self, genesis: Json) -> Json:
+        """The same first epoch, for the generation that its shard is in."""
+        read = await self.settle(Request("founding", genesis["committee"]))
+        return with_stamps(genesis, [stamp(read.reply["generation_id"])])
 
     async def _send_late(self, request: Request) -> None:
         await asyncio.sleep(self._rng.expovariate(1 / LATE_COPY_MEAN_S))

@@ -55,9 +55,8 @@ class Committee:
             self.live = configs.guarded(self.live, self._keys, rng, [])
         if ruled:
             self.live = configs.ruled(self.live, rng)
-        self._genesis = self.live
         self._generation: Json = {"generation": 0}
-        self._epochs = {wire.epoch_hash(self.live): self.live}
+        self._epochs: dict[str, Json] = {}
         self._removed: list[str] = []
         self._suspects: set[str] = set()
         self._gone: dict[str, set[str]] = {}
@@ -81,7 +80,9 @@ class Committee:
         """When the latest decision to end by votes was signed."""
 
     async def found(self) -> None:
-        await self._client.settle(Request("found", self.name, "", self._keys.found(self._genesis)))
+        self.live = await self._client.stamped(self.live)
+        self._epochs[wire.epoch_hash(self.live)] = self.live
+        await self._client.settle(Request("found", self.name, "", self._keys.found(self.live)))
         await self._read_live()
 
     async def keep_rotating(self) -> None:

@@ -145,12 +145,13 @@ def without(parent: Json, key: str) -> Json:
 
 
 def _child(parent: Json, config: Json) -> Json:
-    return parent | {
+    child = parent | {
         "genesis": wire.genesis_hash(parent),
         "number": parent["number"] + 1,
         "parent": wire.epoch_hash(parent),
         "config": config,
     }
+    return wire.with_stamps(child, set(wire.listed(parent)) - set(wire.revoked(parent)))
 
 
 def _newcomer(keys: Keyring, rng: Random) -> Json:

@@ -38,6 +38,7 @@ class Waiting:
     ) -> "Waiting":
         keys, name = Keyring(stage.rng), stage.new_name(LOCKED_PREFIX, shard)
         parent = configs.locked(stage.cluster.access.network, name, keys, delay_s * 1000)
+        parent = await stage.client.stamped(parent)
         self = Waiting(stage.client, keys, parent)
         await stage.client.settle(Request("found", name, "", keys.found(parent)))
         if founded:

@@ -103,12 +103,12 @@ def _follows(epoch: Json, parent: Json) -> bool:
         and epoch["genesis"] == wire.genesis_hash(parent)
         and epoch["number"] == parent["number"] + 1
         and epoch["parent"] == wire.epoch_hash(parent)
-        and set(wire.revoked(parent)) <= set(wire.revoked(epoch))
+        and set(wire.listed(parent)) <= set(wire.listed(epoch))
     )
 
 
 def _is_revoked(epoch: Json, key: str) -> bool:
-    listed = wire.revoked(epoch)
+    listed = wire.listed(epoch)
     return key in listed or (len(listed) == MOST_REVOKED and key not in wire.holders(epoch))
 
 

@@ -31,11 +31,13 @@ class Payer:
         self._rng = rng
         self._keys = Keyring(rng)
         self._epoch = configs.of_equals(beside.live["network"], self.name, self._keys)
-        self._epochs = {wire.epoch_hash(self._epoch): self._epoch}
+        self._epochs: dict[str, Json] = {}
         self._references: list[str] = []
         self._opens: list[Request] = []
 
     async def start(self) -> None:
+        self._epoch = await self._client.stamped(self._epoch)
+        self._epochs[wire.epoch_hash(self._epoch)] = self._epoch
         await self._client.settle(Request("found", self.name, "", self._keys.found(self._epoch)))
         for _ in range(PAYMENTS_IN_FLIGHT):
             self._client.spawn(self._keep_paying())

@@ -23,6 +23,7 @@ class Theft:
 
     async def begin(self) -> None:
         """Leaves it short of a freeze."""
+        self._first = await self._client.stamped(self._first)
         await self._send("found", self._keys.found(self._first))
         await self._report(self._honest[0], self._thief)
         await self._report(self._thief, self._honest[0])

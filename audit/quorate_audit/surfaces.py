@@ -34,6 +34,7 @@ _READS = {
     "epochs": "committees",
     "epoch": "committees/{committee}",
     "attestation": "attestation",
+    "founding": "committees/{committee}/founding",
     "chain": "committees/{committee}/chain",
     "decision": "committees/{committee}/decisions/{item}",
     "certificate": "committees/{committee}/decisions/{item}/certificate",
@@ -76,7 +77,7 @@ class Access:
 
 
 def surfaces_for(kind: str) -> list[str]:
-    if kind in ("fleet", "network", "roster", "metrics", "alarms"):
+    if kind in ("fleet", "network", "roster", "metrics", "alarms", "founding"):
         return ["http"]
     if kind == "notices":
         return ["http", "grpc"]

@@ -33,13 +33,14 @@ class _Tenant:
         self.members = list(wire.weights(self._epoch))
 
     async def found(self) -> None:
-        await self._stage.client.settle(self.genesis())
+        await self._stage.client.settle(await self.genesis())
         await self.read_generation()
 
     async def read_generation(self) -> None:
         self._generation = wire.generation_in((await self._stage.client.settle(self.read())).reply)
 
-    def genesis(self) -> Request:
+    async def genesis(self) -> Request:
+        self._epoch = await self._stage.client.stamped(self._epoch)
         return self._request("found", "", self._keys.found(self._epoch))
 
     def read(self) -> Request:
@@ -127,7 +128,7 @@ async def _try_scopes(stage: Stage, committees: list[Committee]) -> None:
         requests = [
             *writes,
             committee.sign_vote(decision, stage.rng.choice(decision.voters), "approve"),
-            _Tenant(stage, credential).genesis(),
+            await _Tenant(stage, credential).genesis(),
             *_reads(
                 stage,
                 committee,
@@ -177,7 +178,7 @@ async def exceed_quotas(stage: Stage) -> None:
     client, (crowded, calm, *_) = stage.client, stage.others([])
     tenants = [_Tenant(stage, "metered") for _ in range(2 * FOUNDINGS_PER_DAY + 1)]
     for tenant, node in zip(tenants, [calm] + [crowded] * len(tenants), strict=False):
-        await client.attempt(tenant.genesis(), node)
+        await client.attempt(await tenant.genesis(), node)
     await tenants[0].read_generation()
     await asyncio.sleep(1.5)
     tenant, sent = tenants[0], list[asyncio.Task[Call]]()

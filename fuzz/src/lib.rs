@@ -62,16 +62,16 @@ impl Story {
             fleet,
             nodes,
         };
-        let epoch = |name: &str| {
-            Epoch::first(charter.network(), name.parse().unwrap(), config(0..3, 2)).unwrap()
-        };
-        let found = |name| Request::Found(Arc::new(Link::found(epoch(name), &KEYS[..3])));
-        let (first, author) = (epoch("vault"), &KEYS[0]);
-        let (committee, key) = (first.committee(), author.public_key());
         // Any first entry gives the shard's generation the same id.
         let mut begun = ShardState::new(&charter, &charter.roster(), 0, VERIFIER.clone());
         let first_entry = Draft::new(Clocks::at(NOW), Vec::new()).encode();
         begun.apply(ledger::EntryId { term: 1, index: 1 }, &first_entry, None).unwrap();
+        let epoch = |name: &str| {
+            Epoch::first_in(Some(begun.generation_id()), charter.network(), name.parse().unwrap(), config(0..3, 2)).unwrap()
+        };
+        let found = |name| Request::Found(Arc::new(Link::found(epoch(name), &KEYS[..3])));
+        let (first, author) = (epoch("vault"), &KEYS[0]);
+        let (committee, key) = (first.committee(), author.public_key());
         let terms = |n| Terms {
             generation: 0,
             generation_id: Some(begun.generation_id()),

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from eth_account import Account
 from msgspec.structs import replace
 
-from quorate import Batch, Config, Epoch, Invalid, Member, Passkey, Refused, Wallet
+from quorate import Batch, Config, Invalid, Member, Passkey, Refused, Wallet
 
 ORIGIN = "https://approve.example.com"
 WALLET_PROGRAM = """
@@ -110,11 +110,11 @@ def test_one_signature_founds_many_committees(client, name, alice):
     shown = []
     people = {"alice": alice, "pia": passkey(), "walt": wallet(Account.create(), shown.append)}
     names, config = [f"{name}.{number}" for number in range(5)], config_of(**people)
-    messages = [Epoch.first(client.trust.network, it, config).founding_message for it in names]
+    messages = [client.first_epoch(it, config).founding_message for it in names]
     batches = [Batch(it, messages) for it in people.values()]
     for each in names:
         client.found(each, config, batches)
-        assert client.committee(each).chain().links[0].epoch.config == config
+        assert client.committee(each).chain().links[0].epoch.config.members == config.members
     assert [it["action"] for it in shown] == ["sign batch"]
     with pytest.raises(Invalid, match="does not hold"):
         client.found(name, config, batches)

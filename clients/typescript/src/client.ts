@@ -1,7 +1,7 @@
 import { type Cluster, trustOf } from "./cluster.js";
 import { Committee } from "./committee.js";
 import { Session, call } from "./core.js";
-import { type Founding, firstEpoch } from "./epochs.js";
+import { type Founding, firstConfig } from "./epochs.js";
 import type { Failure } from "./errors.js";
 import { type FeedOptions, type FeedPage, startFeed } from "./feed.js";
 import { type InboxBatch, followInbox } from "./inbox.js";
@@ -13,7 +13,7 @@ import type { StreamOptions } from "./streams.js";
 import { Transport } from "./transport.js";
 import type { Abortable, Persistent } from "./waiting.js";
 import { type Pending, type Position, Watch } from "./watch.js";
-import type { Committees, Hash, NetworkView, PublicKey, Write } from "./wire.js";
+import type { Committees, Epoch, NetworkView, PublicKey, Write } from "./wire.js";
 import { type Reply, orThrow, submitAll, unsent } from "./writes.js";
 
 export interface ClientOptions {
@@ -30,7 +30,6 @@ export class Client {
   readonly submitWithinMs: number;
   /** @internal */
   readonly session: Session;
-  readonly #id: Hash;
   #network?: NetworkView;
 
   constructor(cluster: Cluster, options: ClientOptions = {}) {
@@ -39,7 +38,7 @@ export class Client {
     checkDuration("timeoutMs", timeoutMs);
     const trust = trustOf(cluster);
     this.session = new Session(new Transport(cluster, timeoutMs, gateway), trust);
-    [this.submitWithinMs, this.#id] = [submitWithinMs, cluster.network];
+    this.submitWithinMs = submitWithinMs;
   }
 
   close(): Promise<void> {
@@ -53,7 +52,8 @@ export class Client {
 
   /** Founds a committee. Every member signs, those of weight 0 too, and every guardian. */
   async found(name: string, founding: Founding, signers: Iterable<Signer>, options?: Abortable) {
-    const epoch = firstEpoch(this.#id, name, founding);
+    const config = firstConfig(founding);
+    const epoch = await this.session.run<Epoch>("first_epoch", { name, config }, options);
     call("check_new", { epoch });
     const message = call<string>("founding_message", { epoch });
     const founders = [];

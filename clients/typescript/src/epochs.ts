@@ -5,8 +5,6 @@ import { call } from "./core.js";
 import { checkObject } from "./input.js";
 import type { Changes, Config, Epoch, Hash, Member, PublicKey, Suspect } from "./wire.js";
 
-const ZERO_HASH = "0".repeat(64);
-
 export function voter(name: string, key: PublicKey, weight = 1): Member {
   return { name, key, weight, may_open: true };
 }
@@ -21,12 +19,11 @@ export interface Founding extends Changes {
   members: readonly Member[];
 }
 
-export function firstEpoch(network: Hash, committee: string, founding: Founding): Epoch {
+export function firstConfig(founding: Founding): Config {
   checkObject("a founding", founding);
   const { members, ...changes } = founding;
   const plain = call<Config>("new_config", { members, threshold: changes.threshold ?? 0 });
-  const config = call<Config>("change", { config: plain, changes });
-  return { network, committee, genesis: ZERO_HASH, number: 1, parent: ZERO_HASH, config };
+  return call<Config>("change", { config: plain, changes });
 }
 
 /** What is left out stays as it was, a freeze too. A threshold at its default follows the default. */

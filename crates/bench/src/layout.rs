@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use quorate_crypto::{Algorithm, Hash};
 use quorate_observer::digest;
 use quorate_protocol::{
-    Config, Endorsement, Epoch, Guardian, Link, Member, Name, RecoveryQuorum, Safeguards,
+    Config, Endorsement, Epoch, GenerationId, Guardian, Link, Member, Name, RecoveryQuorum,
+    Safeguards,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{sync::Arc, thread};
@@ -131,11 +132,17 @@ impl Layout {
         guardians.map(|it| self.operator(&it.name, &it.key)).collect()
     }
 
-    pub fn genesis(&self, network: Hash, committee: u32) -> Link {
+    pub fn genesis(
+        &self,
+        network: Hash,
+        committee: u32,
+        generation_id: Option<GenerationId>,
+    ) -> Link {
         let (mut members, size) = (Vec::new(), self.workload.size_of(committee));
         self.fill(&mut members, size, &[], &mut self.workload.rng(&format!("seats/{committee}")));
         let config = self.config(committee, 1, &members, self.workload.threshold);
-        let epoch = Epoch::first(network, self.name(committee), config).expect("a valid committee");
+        let epoch = Epoch::first_in(generation_id, network, self.name(committee), config)
+            .expect("a valid committee");
         let message = epoch.founding_message();
         let endorse = |key: &OperatorKey| Endorsement {
             key: key.public_key(),

@@ -41,7 +41,7 @@ pub fn removes(parent: &Epoch, child: &Epoch, deed: Deed, key: &PublicKey) -> bo
 
 /// Whether the keys that this step [`removes`] are taken for stolen.
 pub fn is_unmarked_incident(parent: &Epoch, child: &Epoch) -> bool {
-    (parent.config().frozen || child.config().frozen) && child.config().revoked.is_empty()
+    (parent.config().frozen || child.config().frozen) && !child.config().has_revoked_any()
 }
 
 /// For each power that a key has lost so, the last epoch that took it.

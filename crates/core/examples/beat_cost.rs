@@ -224,8 +224,12 @@ impl Clients {
             0 => keys[key].sign(message),
             _ => Signature::ZERO,
         };
-        for (number, (epoch, leader)) in committees.iter().enumerate().filter(|_| time == FOUND_AT)
+        for (number, (epoch, leader)) in
+            committees.iter_mut().enumerate().filter(|_| time == FOUND_AT)
         {
+            let (name, config) = (epoch.committee(), epoch.config().clone());
+            let generation_id = cores[*leader as usize].generation_id(name.shard(shards));
+            *epoch = Epoch::first_in(generation_id, epoch.network(), name, config).unwrap();
             let genesis = Link::found(epoch.clone(), &keys[number % 200..][..MEMBERS]);
             sent[*leader as usize].push(Request::Found(genesis.into()));
         }

@@ -5,33 +5,33 @@
 //! be back under the genesis that its payers have pinned. But every loss begins a new generation.
 //!
 //! The generation's id is part of the genesis hash, so not even the founders' keys can move a genesis to
-//! another generation. It is written as a *mark*: an entry of [`Config::revoked`] that is nobody's key.
+//! another generation. It is written as a *stamp*: an entry of [`Config::revoked`] that is nobody's key.
 //! Every verifier already hashes that list and carries it on, so those of release 0.9.0 read new committees.
 //! `journal/consensus/bound-foundings.md` has the other forms that were weighed.
 
 use crate::{Config, Epoch, EpochError, GenerationId, Name};
 use quorate_crypto::{Hash, PublicKey};
 
-/// The first half of a mark, which has the form of an Ed25519 key. Finding a private key whose public key
+/// The first half of a stamp, which has the form of an Ed25519 key. Finding a private key whose public key
 /// begins with 16 given bytes is as hard as breaking one.
-const MARK: &[u8; 16] = b"quorate/founded:";
+const STAMP: &[u8; 16] = b"quorate/founded:";
 
 impl GenerationId {
     /// The entry of [`Config::revoked`] by which a first epoch names this generation.
-    pub fn mark(self) -> PublicKey {
-        PublicKey::from_bytes([*MARK, self.0].as_flattened()).expect("any 32 bytes have that form")
+    pub fn stamp(self) -> PublicKey {
+        PublicKey::from_bytes([*STAMP, self.0].as_flattened()).expect("any 32 bytes have that form")
     }
 
-    /// The generation that `key` names, if it is a mark.
-    pub fn of_mark(key: &PublicKey) -> Option<Self> {
-        key.as_bytes().strip_prefix(MARK)?.try_into().ok().map(Self)
+    /// The generation that `key` names, if it is a stamp.
+    pub fn of_stamp(key: &PublicKey) -> Option<Self> {
+        key.as_bytes().strip_prefix(STAMP)?.try_into().ok().map(Self)
     }
 }
 
 impl Config {
-    /// The keys that the committee has revoked, without the mark of its founding.
+    /// The keys that the committee has revoked, without the stamp of its founding.
     pub fn revoked_keys(&self) -> impl Iterator<Item = &PublicKey> {
-        self.revoked.iter().filter(|key| GenerationId::of_mark(key).is_none())
+        self.revoked.iter().filter(|key| GenerationId::of_stamp(key).is_none())
     }
 
     /// Whether there is any [such key](Self::revoked_keys).
@@ -40,22 +40,22 @@ impl Config {
         self.revoked_keys().next().is_some()
     }
 
-    /// The generations that its marks name. A founding must have exactly one.
-    pub fn marks(&self) -> impl Iterator<Item = GenerationId> {
-        self.revoked.iter().filter_map(GenerationId::of_mark)
+    /// The generations that its stamps name. A founding must have exactly one.
+    pub fn stamps(&self) -> impl Iterator<Item = GenerationId> {
+        self.revoked.iter().filter_map(GenerationId::of_stamp)
     }
 }
 
 impl Epoch {
     /// The first epoch of a committee, for the generation that [`Request::Founding`](crate::Request::Founding)
-    /// has given. `config` may be copied from another committee, whose mark is then left out.
+    /// has given. `config` may be copied from another committee, whose stamp is then left out.
     pub fn first_in(
         generation_id: Option<GenerationId>,
         network: Hash,
         committee: Name,
         config: Config,
     ) -> Result<Self, EpochError> {
-        let revoked = config.revoked_keys().copied().chain(generation_id.map(GenerationId::mark));
+        let revoked = config.revoked_keys().copied().chain(generation_id.map(GenerationId::stamp));
         Self::first(network, committee, Config { revoked: revoked.collect(), ..config })
     }
 }
@@ -87,16 +87,16 @@ mod tests {
     }
 
     #[test]
-    fn a_mark_is_no_revoked_key() {
+    fn a_stamp_is_no_revoked_key() {
         assert!(!first(1, config()).config().has_revoked_any());
     }
 
     #[test]
-    fn a_copied_configuration_keeps_its_revoked_keys_and_loses_its_mark() {
+    fn a_copied_configuration_keeps_its_revoked_keys_and_loses_its_stamp() {
         let (mut config, stolen) = (config(), key());
         config.revoke(stolen);
         let copy = first(2, first(1, config).config().clone());
-        assert_eq!(Vec::from_iter(copy.config().marks()), [GenerationId([2; 16])]);
+        assert_eq!(Vec::from_iter(copy.config().stamps()), [GenerationId([2; 16])]);
         assert_eq!(Vec::from_iter(copy.config().revoked_keys()), [&stolen]);
     }
 }

@@ -34,11 +34,8 @@ impl Fixture {
         let member =
             |(name, key): (&str, &SecretKey)| Ok(Member::voter(name.parse()?, key.public_key()));
         let members = MEMBERS.into_iter().zip(&self.keys).map(member).collect::<Result<_>>()?;
-        let epoch = Epoch::first(
-            self.client.trust().network,
-            name.parse()?,
-            Config::new(members, QUORUM as u32),
-        )?;
+        let epoch =
+            self.client.first_epoch(name.parse()?, Config::new(members, QUORUM as u32)).await?;
         Ok(self.client.found(Link::found(epoch, &self.keys)).await?)
     }
 

@@ -46,7 +46,7 @@ async fn main() -> Result<()> {
     let member = |at: usize| Ok(Member::voter(format!("m{at}").parse()?, keys[at].public_key()));
     let config = Config::new((0..seats).map(member).collect::<Result<_>>()?, threshold as Weight);
     let (opener, committee) = (keys[0].public_key(), format!("c{}", std::process::id()).parse()?);
-    let epoch = Arc::new(Epoch::first(client.trust().network, committee, config)?);
+    let epoch = Arc::new(client.first_epoch(committee, config).await?);
     let founders = keys.iter().map(|it| Endorsement::new(it, &epoch.founding_message()));
     let view = client.found(Link::genesis(epoch.clone(), founders.collect())).await?;
 

@@ -10,7 +10,7 @@ use anyhow::{Result, bail, ensure};
 use quorate_client::{Client, ClusterFile, Options, terms};
 use quorate_crypto::SecretKey;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Choice, Config, Epoch, Link, Member, Name, Open, Payload, Subject, Vote};
+use quorate_protocol::{Choice, Config, Link, Member, Name, Open, Payload, Subject, Vote};
 use std::time::{Duration, SystemTime};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -64,7 +64,7 @@ async fn main() -> Result<()> {
     for nth in 0..COMMITTEES {
         let name: Name = format!("waiters-{nth}").parse()?;
         let config = Config::new(vec![Member::voter("alice".parse()?, key().public_key())], 1);
-        voter.found(Link::found(Epoch::first(file.network, name, config)?, [&key()])).await?;
+        voter.found(Link::found(voter.first_epoch(name, config).await?, [&key()])).await?;
         names.push(name);
     }
 

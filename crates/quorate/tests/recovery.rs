@@ -10,8 +10,8 @@ use quorate_cluster::{Health, ShardHealth};
 use quorate_crypto::SecretKey;
 use quorate_protocol::reply::{CommitteeView, Outcome};
 use quorate_protocol::{
-    Choice, Config, Epoch, Failure, Id, Link, Member, Name, NodeId, Open, Payload, Proposal,
-    Refusal, Subject, Vote,
+    Choice, Config, Failure, Id, Link, Member, Name, NodeId, Open, Payload, Proposal, Refusal,
+    Subject, Vote,
 };
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -106,9 +106,8 @@ async fn found_committees(client: &Client) -> Result<Vec<Witnessed>> {
         let name = names.into_iter().find(|name| name.shard(SHARDS) == shard).unwrap();
         let key = SecretKey::from_seed([shard as u8; 32]);
         let config = Config::new(vec![Member::voter(name, key.public_key())], 1);
-        let live = client
-            .found(Link::found(Epoch::first(client.trust().network, name, config)?, [&key]))
-            .await?;
+        let live =
+            client.found(Link::found(client.first_epoch(name, config).await?, [&key])).await?;
         let mut committee = Witnessed { key, live, approved: None };
         committee.decide_and_rotate(client).await.map(|()| committee)
     };

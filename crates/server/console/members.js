@@ -167,12 +167,16 @@ export const memberTable = (members) =>
     members.map((it) => [nameCell(it), weightOf(it), it.may_open ? "yes" : "no", wholeKey(it.key)]),
   );
 
+/** An entry of `revoked` that begins so is no key. It names the generation of the founding. */
+const STAMP = "ed25519:71756f726174652f666f756e6465643a";
+
 /**
  * @param {string} heading
  * @param {Config} config
  * @param {{shown: number, all: string}} [cut] A long list leads to the page at `all`.
  */
-export function revokedCard(heading, { revoked = [] }, cut) {
+export function revokedCard(heading, config, cut) {
+  const revoked = (config.revoked ?? []).filter((key) => !key.startsWith(STAMP));
   const keys = revoked.slice(0, cut?.shown);
   const more = revoked.length - keys.length;
   return (

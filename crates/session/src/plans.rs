@@ -25,6 +25,16 @@ pub struct CheckedSteps {
 }
 
 impl Session {
+    /// The first epoch of a new committee, for the present generation of its shard.
+    pub async fn first_epoch(&self, name: Name, config: Config) -> Result<Epoch> {
+        // A mistake in `config` is the user's, and is told even if no node answers.
+        Epoch::first(self.cluster()?.network, name, config.clone()).map_err(usage)?;
+        match self.client()?.first_epoch(name, config).await {
+            Err(Error::Failure(why)) => Err(why.into()),
+            epoch => epoch.map_err(usage),
+        }
+    }
+
     /// The step that gives a committee the configuration that is `wanted`, or nothing if it has that.
     ///
     /// `wanted` is given the live configuration, or an empty one if the committee is yet to be founded.
@@ -48,9 +58,7 @@ impl Session {
                     ));
                 }
                 let config = wanted(&Config::new(Vec::new(), 1)).map_err(usage)?;
-                return Ok(Some(Step::Found(
-                    Epoch::first(network, name, config).map_err(usage)?.into(),
-                )));
+                return Ok(Some(Step::Found(self.first_epoch(name, config).await?.into())));
             }
             view => view?,
         };

@@ -44,7 +44,7 @@ fn fresh_without(world: &mut World, barred: &Barred) -> Config {
 pub(crate) fn changed(world: &mut World, old: &Config) -> Config {
     let mut next = edited(world, old);
     let is_revoking = world.charter.network().0[0].is_multiple_of(3);
-    if is_revoking && old.revoked.len() < MOST_REVOKED && world.rng.random_bool(0.7) {
+    if is_revoking && old.revoked_keys().count() < MOST_REVOKED && world.rng.random_bool(0.7) {
         let staying = Barred::from_iter(next.holders().chain(plain().holders()).map(|it| *it.1));
         let leaving = old.members.iter().map(|it| it.key).find(|key| !staying.contains(key));
         let unseated = eligible(world, &staying).choose(&mut world.rng).map(|it| it.key);

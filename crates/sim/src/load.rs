@@ -1,5 +1,6 @@
 //! The members of the committees: what they ask for, and what they do with the answers.
 
+mod foundings;
 mod holds;
 mod references;
 mod thefts;
@@ -67,6 +68,7 @@ pub(crate) struct Load {
     /// Topics with a poll under way.
     watched: Vec<Topic>,
     references: References,
+    foundings: foundings::Foundings,
     suspects: thefts::Suspects,
     /// The epochs that reports were seen to make.
     stops: Vec<Arc<Epoch>>,
@@ -76,7 +78,7 @@ pub(crate) struct Load {
 
 /// A committee as its members last read it.
 pub(crate) struct Committee {
-    founding: Request,
+    first: Config,
     known: Option<CommitteeView>,
 }
 
@@ -103,6 +105,7 @@ impl Load {
             signed: Vec::new(),
             watched: Vec::new(),
             references: References::new(world),
+            foundings: Default::default(),
             suspects: BTreeMap::new(),
             stops: Vec::new(),
             before_hold: None,
@@ -124,12 +127,22 @@ impl Load {
     }
 
     pub fn found(&mut self, world: &mut World, name: Name, config: Config) {
-        let epoch = Epoch::first(world.charter.network(), name, config).expect("a valid epoch");
-        let founders = epoch.keys().map(|key| endorse(key, &epoch.founding_message())).collect();
-        let founding = Request::Found(Arc::new(Link::genesis(epoch.clone().into(), founders)));
-        self.epochs.insert(epoch.hash(), Arc::new(epoch));
-        self.client.send(world, 0, founding.clone());
-        self.committees.insert(name, Committee { founding, known: None });
+        self.client.send(world, 0, Request::Founding { committee: name });
+        self.committees.insert(name, Committee { first: config, known: None });
+    }
+
+    /// Its members sign a founding for that generation, unless they have.
+    fn sign_founding(&mut self, world: &mut World, name: Name, id: Option<GenerationId>) {
+        let config = self.committees[&name].first.clone();
+        let epoch = Epoch::first_in(id, world.charter.network(), name, config);
+        let epoch = Arc::new(epoch.expect("a valid epoch"));
+        if self.epochs.insert(epoch.hash(), epoch.clone()).is_none() {
+            let founders =
+                epoch.keys().map(|key| endorse(key, &epoch.founding_message())).collect();
+            let link = Arc::new(Link::genesis(epoch, founders));
+            self.proofs.note_sent(&Request::Found(link.clone()));
+            self.foundings.note(link);
+        }
     }
 
     /// Returns the chains that members have saved.
@@ -179,7 +192,7 @@ impl Load {
     fn collect(&mut self, world: &mut World, page: Outcomes) {
         let executor = &mut self.executors[page.shard as usize];
         let may_have_revoked = |name| {
-            self.epochs.values().any(|it| it.committee() == name && !it.config().revoked.is_empty())
+            self.epochs.values().any(|it| it.committee() == name && it.config().has_revoked_any())
         };
         executor.collect(&page, world.now(), &self.signed_at, may_have_revoked, &self.client);
         self.client.summary.add("runs", "collected", page.endings.len() as u64);
@@ -207,13 +220,14 @@ impl Load {
         self.committees.values().all(|committee| committee.known.is_some())
     }
 
-    /// The whole fleet was wiped. Its members found it again, and resend much of what they signed.
+    /// The whole fleet was wiped. Its members found new committees under the old names, and resend much of what they signed.
     pub fn start_anew(&mut self, world: &mut World) {
-        let foundings = self.committees.values().map(|committee| &committee.founding);
-        self.client.start_anew(world, &self.stops, foundings.chain(&self.signed));
-        for committee in self.committees.values_mut() {
-            committee.known = None;
-            self.client.send(world, 0, committee.founding.clone());
+        let foundings = self.foundings.requests();
+        self.client.start_anew(world, &self.stops, foundings.iter().chain(&self.signed));
+        self.committees.values_mut().for_each(|committee| committee.known = None);
+        foundings.into_iter().for_each(|old| self.client.send(world, 0, old));
+        for &committee in self.committees.keys() {
+            self.client.send(world, 0, Request::Founding { committee });
         }
         self.outcomes.clear();
         self.resend(world, 6000, 25);
@@ -242,6 +256,7 @@ impl Load {
             0..7 => _ = self.open(world, committee),
             7..11 => _ = self.propose(world, committee),
             11 => self.resend(world, 0, 1),
+            14 => self.foundings.arrive(world, &mut self.client),
             13 if world.rng.random_bool(0.1) => self.forge(world, committee),
             12 if world.rng.random_bool(0.5) => {
                 (0..world.scenario.burst).for_each(|_| _ = self.open(world, committee))
@@ -310,8 +325,9 @@ impl Load {
         }
     }
 
-    /// Sends every open and proposal again, and some votes. None may run a second time.
+    /// Sends every founding, open and proposal again, and some votes. None may run a second time.
     pub fn resend_all(&mut self, world: &mut World) {
+        self.foundings.look_for_all(world, &mut self.client);
         for request in &self.signed {
             if !matches!(request, Request::Vote(_)) || world.rng.random_bool(0.1) {
                 self.client.send(world, 200, request.clone());
@@ -432,6 +448,16 @@ impl Load {
     }
 
     fn react(&mut self, world: &mut World, request: Request, answer: Answer) {
+        if let (&Request::Founding { committee }, &Ok(Reply::Founding { generation_id })) =
+            (&request, &answer)
+            && self.committees.contains_key(&committee)
+        {
+            self.sign_founding(world, committee, generation_id);
+        }
+        self.foundings.handle_answer(world, &mut self.client, &request, &answer);
+        if request.committee().is_some_and(|it| self.foundings.is_latecomer(&it)) {
+            return;
+        }
         self.judge_hold(&request, &answer);
         self.proofs.handle_answer(world, &mut self.client, &request, &answer);
         if let Route::Shard(shard) = request.route(world.scenario.shards)
@@ -466,9 +492,7 @@ impl Load {
         }
         let next = match (refusal, request.committee()) {
             // Only the loss of the whole fleet can take a founding.
-            (Refusal::NoSuchCommittee, Some(committee)) => {
-                self.committees[&committee].founding.clone()
-            }
+            (Refusal::NoSuchCommittee, Some(committee)) => Request::Founding { committee },
             (Refusal::Interrupted | Refusal::WrongGeneration { .. }, Some(committee)) => {
                 Request::Committee { committee }
             }
@@ -477,7 +501,6 @@ impl Load {
             }
             _ => return,
         };
-        self.proofs.note_sent(&next);
         self.client.send(world, 100, next);
     }
 

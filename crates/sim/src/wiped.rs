@@ -10,9 +10,16 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(crate) struct Wiped(BTreeMap<GenerationId, u64>);
 
+fn generation_of(request: &Request) -> Option<GenerationId> {
+    match request {
+        Request::Found(link) => link.epoch().config().stamps().next(),
+        _ => request.generation_id(),
+    }
+}
+
 impl Wiped {
     pub fn note(&mut self, signed: &Request, now: u64) {
-        signed.generation_id().into_iter().for_each(|id| _ = self.0.entry(id).or_insert(now));
+        generation_of(signed).into_iter().for_each(|id| _ = self.0.entry(id).or_insert(now));
     }
 
     /// Returns what the checker is to see.
@@ -21,7 +28,12 @@ impl Wiped {
     /// If such a request has run again.
     pub fn judge<'a>(&self, request: &Request, sent_at: u64, answer: &'a Answer) -> &'a Answer {
         static UNSEEN: Answer = Err(Failure::Unknown(Unknown::TimedOut));
-        let Some(lost_at) = request.generation_id().and_then(|id| self.0.get(&id)) else {
+        // A report names no generation. Its committee's name now has another genesis, which the checker does not tell from its own.
+        let is_for_the_lost = matches!(answer, Err(Failure::Refused(Refusal::NameTaken { .. })));
+        if is_for_the_lost && !self.0.is_empty() && matches!(request, Request::Report(_)) {
+            return &UNSEEN;
+        }
+        let Some(lost_at) = generation_of(request).and_then(|id| self.0.get(&id)) else {
             return answer;
         };
         let has_run = match (request, answer) {

@@ -158,7 +158,7 @@ impl Story {
         let Ok(Reply::Items(history)) = self.script.insist(0, history) else { panic!() };
         tallies.push(history.decisions.iter().find(|it| it.id == id).unwrap().tally);
 
-        let is_fenced = expected != Clear && !self.script.epoch.config().revoked.is_empty();
+        let is_fenced = expected != Clear && self.script.epoch.config().has_revoked_any();
         for proofs in [false, true] {
             let mut after = None;
             let ending = loop {

@@ -68,9 +68,16 @@ class Client:
         """As it was first read. Its number of shards never changes, but its limits can."""
         return self.transport.get("/network", Network)
 
+    def first_epoch(self, name: str, config: Config) -> Epoch:
+        """The first epoch of a new committee, which names the present generation of its shard.
+
+        If another generation begins before it is founded, it is refused as `interrupted`.
+        """
+        return self.core.run("first_epoch", Epoch, name=check_name(name), config=config)
+
     def sign_genesis(self, name: str, config: Config, founders: Iterable[Signer]) -> Genesis:
         """Signs without sending, for `batch`."""
-        return Genesis.signed(Epoch.first(self.trust.network, name, config), founders)
+        return Genesis.signed(self.first_epoch(name, config), founders)
 
     def found(self, name: str, config: Config, founders: Iterable[Signer]) -> Committee:
         """Founds a committee. Every member signs, those of weight 0 too, and every guardian."""

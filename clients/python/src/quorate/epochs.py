@@ -122,7 +122,7 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     frozen: bool
     safeguards: Safeguards | None = None
     revoked: tuple[str, ...] = ()
-    """Every key that the committee has ever revoked, in order."""
+    """Every key that the committee has ever revoked, in order, and the stamp of its founding."""
     stop_threshold: int | None = None
     """The weight of one key's reports that freezes it, if it has chosen one."""
     reported: Reported | None = None
@@ -284,6 +284,7 @@ class Epoch(Signable, frozen=True, dict=True):
 
     @classmethod
     def first(cls, network: str, committee: str, config: Config) -> Epoch:
+        """One that names no generation, so no fleet takes it. To found, use `Client.first_epoch`."""
         return cls(network, committee, ZERO_HASH, 1, ZERO_HASH, config)
 
     def successor(

@@ -112,22 +112,30 @@ impl Abuse {
         }
     }
 
-    fn genesis(&self, committee: Name, members: &[SecretKey]) -> Link {
+    async fn genesis(&self, committee: Name, members: &[SecretKey]) -> Link {
         let config = config(members, members.len() * 2 / 3 + 1);
-        let epoch = Epoch::first(self.abuser.file.network, committee, config);
-        Link::found(epoch.expect("a valid epoch"), members)
+        loop {
+            if let Ok(epoch) = self.client.first_epoch(committee, config.clone()).await {
+                return Link::found(epoch, members);
+            }
+            tokio::task::yield_now().await;
+        }
     }
 
     async fn found(&self, rest: impl std::fmt::Display, members: usize) -> CommitteeView {
-        self.insist(self.genesis(self.abuser.name(rest), &KEYS[..members])).await
+        self.insist(self.abuser.name(rest), &KEYS[..members]).await
     }
 
-    async fn insist(&self, genesis: Link) -> CommitteeView {
+    async fn insist(&self, committee: Name, members: &[SecretKey]) -> CommitteeView {
+        let mut genesis = self.genesis(committee, members).await;
         loop {
-            if let Ok(view) = self.client.found(genesis.clone()).await {
-                return view;
+            match self.client.found(genesis.clone()).await {
+                Ok(view) => return view,
+                Err(Failure::Refused(Refusal::Interrupted)) => {
+                    genesis = self.genesis(committee, members).await
+                }
+                Err(_) => tokio::task::yield_now().await,
             }
-            tokio::task::yield_now().await;
         }
     }
 
@@ -176,7 +184,8 @@ impl Abuse {
                     &KEYS[..members],
                 )
             };
-            self.flood((0..at_once).map(|at| Request::Found(genesis(at).into()))).await;
+            let all = join_all((0..at_once).map(genesis)).await;
+            self.flood(all.into_iter().map(|it| Request::Found(it.into()))).await;
         }
     }
 
@@ -185,8 +194,8 @@ impl Abuse {
         let algorithm = [Algorithm::P256, Algorithm::Ed25519][copy as usize];
         let keys = [(); 8].map(|()| SecretKey::generate(algorithm));
         let rotate = async |number| {
-            let genesis = self.genesis(self.abuser.name(format!("turn{copy}-{number}")), &keys);
-            self.keep_rotating(self.insist(genesis).await, &keys, |_| {}).await;
+            let name = self.abuser.name(format!("turn{copy}-{number}"));
+            self.keep_rotating(self.insist(name, &keys).await, &keys, |_| {}).await;
         };
         join_all((0..100).map(rotate)).await;
     }
@@ -324,7 +333,7 @@ impl Abuse {
         let people = (0..30).map(|_| SecretKey::generate(algorithm));
         let keys = Vec::from_iter([KEYS[0].clone()].into_iter().chain(people));
         let name = self.abuser.name(format!("{algorithm}{payload_bytes}"));
-        let committee = self.insist(self.genesis(name, &keys)).await;
+        let committee = self.insist(name, &keys).await;
         loop {
             let open = open(&committee, &Payload(vec![7; payload_bytes].into()));
             let approve =
@@ -342,9 +351,7 @@ impl Abuse {
             let over_root = key.sign(&batch.message());
             Vec::from_iter((0..count).map(|at| batch.signature_for(at, &over_root)))
         };
-        let found = |number| {
-            self.insist(self.genesis(self.abuser.name(format!("{algorithm}-{number}")), &keys))
-        };
+        let found = |number| self.insist(self.abuser.name(format!("{algorithm}-{number}")), &keys);
         let mut committees = join_all((0..1000).map(found)).await;
         loop {
             let proposals = Vec::from_iter(committees.iter().map(|it| Proposal {

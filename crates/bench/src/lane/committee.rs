@@ -8,7 +8,8 @@ use crate::Micros;
 use crate::draw::Rule;
 use crate::layout::{Layout, Operator};
 use crate::measures::Count;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use quorate_client::Client;
 use quorate_crypto::Hash;
 use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::{Answer, Cursor, Epoch, Failure, Member, Refusal, Reply, ShardId};
@@ -95,9 +96,18 @@ impl Lane<'_> {
         self.committees.get_mut(&committee).expect("a lane founds its committees first")
     }
 
-    /// The answer to a founding, or to the read that follows it: an earlier run may have rotated it.
+    /// The answer to a founding, to the read before it, or to the one that follows it: an earlier run may have rotated it.
     pub(super) fn handle_founding(&mut self, task: Task, done: Answer) -> Result<()> {
         match (task, done) {
+            (Task::ReadToFound(committee), done) => {
+                let generation_id = Client::generation_to_found_in(done);
+                self.founded_in
+                    .insert(committee, generation_id.context("cannot found the committees")?);
+                self.backlog.push_back((Task::Found(committee), None))
+            }
+            (Task::Found(committee), Err(Failure::Refused(Refusal::Interrupted))) => {
+                self.backlog.push_back((Task::ReadToFound(committee), None))
+            }
             (Task::Found(committee), Ok(_)) => {
                 self.backlog.push_back((Task::Begin(committee), None))
             }

@@ -27,6 +27,8 @@ pub enum Task {
     Roster {
         last: bool,
     },
+    /// Read the generation that its founding must name.
+    ReadToFound(u32),
     Found(u32),
     /// Read the epoch from which the run starts.
     Begin(u32),
@@ -219,8 +221,11 @@ impl Lane<'_> {
                 Request::Referenced { committee: about(slot).0, reference }
             }
             Task::Roster { .. } => Request::Network,
+            Task::ReadToFound(committee) => Request::Founding { committee: layout.name(committee) },
             Task::Found(committee) => {
-                Request::Found(Arc::new(layout.genesis(self.plan.network.trust.network, committee)))
+                let (network, generation_id) =
+                    (self.plan.network.trust.network, self.founded_in[&committee]);
+                Request::Found(Arc::new(layout.genesis(network, committee, generation_id)))
             }
             Task::Begin(committee)
             | Task::Committee(committee)
@@ -302,7 +307,9 @@ impl Lane<'_> {
             self.learn_from(number, view, flight.sent);
         }
         match (task, &done) {
-            (Task::Found(_) | Task::Begin(_), _) => return self.handle_founding(task, done),
+            (Task::ReadToFound(_) | Task::Found(_) | Task::Begin(_), _) => {
+                return self.handle_founding(task, done);
+            }
             (Task::Roster { last }, Ok(Reply::Network(view))) => self.handle_roster(view, last),
             (Task::Roster { .. }, _) => bail!("cannot read the roster: the answer is {done:?}"),
             (Task::CatchUp(committee), _) => {
@@ -336,7 +343,10 @@ impl Lane<'_> {
                 self.let_go(slot);
                 None
             }
-            (Task::Found(_), failure @ Failure::Refused(Refusal::LimitReached { .. }))
+            (
+                Task::ReadToFound(_) | Task::Found(_),
+                failure @ Failure::Refused(Refusal::LimitReached { .. }),
+            )
             | (_, failure @ Failure::Unknown(_)) => {
                 self.flights[tag].is_in_doubt |=
                     !matches!(failure, Failure::Unknown(Unknown::NotAdmitted { .. }));

@@ -130,6 +130,8 @@ pub struct Lane<'a> {
     /// Whether it is the home of each committee.
     owned: Vec<bool>,
     turns: Vec<Option<Turn>>,
+    /// The generation that each committee's founding names.
+    founded_in: HashMap<u32, Option<GenerationId>>,
     committees: HashMap<u32, Committee>,
     items: Slab<Item>,
     next_serial: u64,
@@ -157,7 +159,8 @@ impl<'a> Lane<'a> {
         let mut owned = vec![false; workload.committees as usize];
         hand.homes.iter().for_each(|&committee| owned[committee as usize] = true);
         let guests = hand.turns.keys().filter(|&&committee| !owned[committee as usize]);
-        let backlog = hand.homes.iter().chain(guests).map(|&it| (Task::Found(it), None)).collect();
+        let backlog =
+            hand.homes.iter().chain(guests).map(|&it| (Task::ReadToFound(it), None)).collect();
         let mut observer = Observer::new(plan.network.clone(), plan.origin_unix_us);
         observer.retention(plan.retention_ms);
         Self {
@@ -175,6 +178,7 @@ impl<'a> Lane<'a> {
             generations: vec![(0, None, 0); plan.network.shards as usize],
             owned,
             turns: (0..workload.committees).map(|it| hand.turns.get(&it).copied()).collect(),
+            founded_in: HashMap::default(),
             committees: HashMap::default(),
             items: Slab::new(),
             next_serial: 0,

@@ -28,6 +28,10 @@ impl Committee {
             (Ask::Found(_), Answer::Refused(Refusal::LimitReached(..))) => {
                 self.chain.show_live(0, sent, at)
             }
+            // It names another generation, and is not on record.
+            (Ask::Found(_), Answer::Refused(Refusal::Interrupted)) => {
+                self.chain.show_live(0, sent, at)
+            }
             (Ask::Found(_), Answer::Refused(Refusal::OnHold)) => {
                 let may_be_restored = moment.upset_since(Upset::FleetLoss, 0);
                 require!(may_be_restored, Justification, "the fleet was never restored");

@@ -110,7 +110,7 @@ fn unforced_changes(old: &Config, new: &Config) -> Vec<Row> {
 fn founding(config: &Config) -> Vec<Row> {
     let mut plain = Config {
         rules: config.rules.clone(),
-        revoked: config.marks().map(|it| it.mark()).collect(),
+        revoked: config.stamps().map(|it| it.stamp()).collect(),
         ..Config::new(config.members.clone(), config.threshold)
     };
     plain.rotation_threshold = plain.default_rotation_threshold().unwrap_or(0);

@@ -84,7 +84,7 @@ pub(super) fn answer(
 /// The generation that a founding of `committee` must name.
 fn founding(view: &View, committee: Name, shard: ShardId) -> Result<Answer, Stop> {
     let generation_id = match view.links(&committee, 1, 1)?.first() {
-        Some(genesis) => genesis.epoch().config().marks().next(),
+        Some(genesis) => genesis.epoch().config().stamps().next(),
         // The shard has yet to serve for the first time.
         None if view.generation_id().is_none() => {
             return Ok(Err(Unknown::NoLeader { shard }.into()));

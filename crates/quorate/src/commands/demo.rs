@@ -120,7 +120,7 @@ async fn tell(cluster: &LocalCluster, pause: Duration) -> Result<()> {
     say(format!("serving after {} ms", started.elapsed().as_millis()), format!("pids {pids}"))?;
 
     step("Alice, Bob and Carol found the treasury committee.").await?;
-    let genesis = Epoch::first(file.network, treasury, committee_of(&[alice, bob, carol], 2))?;
+    let genesis = client.first_epoch(treasury, committee_of(&[alice, bob, carol], 2)).await?;
     let first = client.found(Link::found(genesis, [&alice.key, &bob.key, &carol.key])).await?;
     say("all three sign", summary(&first.epoch))?;
 

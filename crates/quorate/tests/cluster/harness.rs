@@ -5,8 +5,8 @@ use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_crypto::{Algorithm, SecretKey};
 use quorate_protocol::reply::{CommitteeView, Outcome};
 use quorate_protocol::{
-    Choice, Config, Epoch, Failure, Id, Link, Member, Name, NodeId, Open, Payload, Proposal,
-    Refusal, Subject, Vote,
+    Choice, Config, Failure, Id, Link, Member, Name, NodeId, Open, Payload, Proposal, Refusal,
+    Subject, Vote,
 };
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -181,7 +181,7 @@ fn config(keys: &[SecretKey; 3]) -> Config {
 impl Committee {
     async fn found(client: &Client, name: Name) -> Self {
         let keys = [(); 3].map(|()| SecretKey::generate(Algorithm::Ed25519));
-        let epoch = Epoch::first(client.trust().network, name, config(&keys)).unwrap();
+        let epoch = client.first_epoch(name, config(&keys)).await.unwrap();
         let live = client.found(Link::found(epoch, &keys)).await.unwrap();
         Self { live, keys, decisions: Vec::new(), may_sign_anew: false }
     }

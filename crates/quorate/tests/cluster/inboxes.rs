@@ -43,7 +43,7 @@ impl Network {
     fn found_alone(&self, name: &str) -> CommitteeView {
         let config = Config::new(vec![Member::voter("a".parse().unwrap(), key().public_key())], 1);
         self.with_client(async |client| {
-            let epoch = Epoch::first(client.trust().network, name.parse().unwrap(), config);
+            let epoch = client.first_epoch(name.parse().unwrap(), config).await;
             client.found(Link::found(epoch.unwrap(), [&key()])).await.unwrap()
         })
     }
@@ -166,7 +166,7 @@ fn a_nodes_first_stream_is_told_of_its_keys_removal_that_waited_for_the_fleet() 
         |name: &str, at: usize| Member::voter(name.parse().unwrap(), keys[at].public_key());
     let (node, last) = network.with_client(async |client| {
         let both = Config::new(vec![member("a", 0), member("b", 1)], 2);
-        let live = Epoch::first(client.trust().network, "rotating".parse().unwrap(), both).unwrap();
+        let live = client.first_epoch("rotating".parse().unwrap(), both).await.unwrap();
         let view = client.found(Link::found(live.clone(), &keys)).await.unwrap();
         let next = live.successor(Config::new(vec![member("a", 0)], 1)).unwrap().into();
         let terms = quorate_client::terms(&view, 3_600_000);

@@ -3,7 +3,7 @@
 use crate::harness::{BINARY, Network, until};
 use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_crypto::SecretKey;
-use quorate_protocol::{Config, Epoch, Link, Member, Name, NodeId, Open, Payload, Refusal, Terms};
+use quorate_protocol::{Config, Link, Member, Name, NodeId, Open, Payload, Refusal, Terms};
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -155,7 +155,7 @@ fn runs_no_old_request_again(lose: fn(PathBuf)) {
     let key = SecretKey::from_seed([7; 32]);
     let config = Config::new(vec![Member::voter("a".parse().unwrap(), key.public_key())], 1);
     let (founding, open) = network.with_client(async |client| {
-        let epoch = Epoch::first(client.trust().network, "vault".parse().unwrap(), config).unwrap();
+        let epoch = client.first_epoch("vault".parse().unwrap(), config).await.unwrap();
         let founding = Link::found(epoch, [&key]);
         let live = client.found(founding.clone()).await.unwrap();
         let open = Open {
@@ -177,7 +177,12 @@ fn runs_no_old_request_again(lose: fn(PathBuf)) {
     (0..3).for_each(|id| network.accept_empty(id));
     network.heal();
     network.with_client(async |client| {
-        client.found(founding).await.unwrap();
+        assert_eq!(client.found(founding.clone()).await, Err(Refusal::Interrupted.into()));
+        let (name, config) = (founding.epoch().committee(), founding.epoch().config().clone());
+        client
+            .found(Link::found(client.first_epoch(name, config).await.unwrap(), [&key]))
+            .await
+            .unwrap();
         assert_eq!(client.open(open).await, Err(Refusal::Interrupted.into()));
     });
 }

@@ -54,8 +54,8 @@ fn proposals_that_name_a_thousand_guardians_stop_no_node_and_are_listed_in_pages
     let mut committees = network.found_committees();
     let (member, guardians) = (key(0), Vec::from_iter((1..=MAX_MEMBERS).map(key)));
     network.with_client(async |client| {
-        let (name, trust) = ("guarded".parse().unwrap(), client.trust());
-        let first = Epoch::first(trust.network, name, alone(&member)).unwrap();
+        let name = "guarded".parse().unwrap();
+        let first = client.first_epoch(name, alone(&member)).await.unwrap();
         let live = client.found(Link::found(first, [&member])).await.unwrap();
         let next =
             std::sync::Arc::new(live.epoch.successor(guarded_by(&guardians, &member)).unwrap());
@@ -93,7 +93,7 @@ fn a_proposal_with_its_approvals_freezes_a_committee_whose_hostile_seats_have_ov
     };
     let config = Config::new(keys.iter().enumerate().map(member).collect(), 2000);
     network.with_client(async |client| {
-        let first = Epoch::first(client.trust().network, "vault".parse().unwrap(), config.clone());
+        let first = client.first_epoch("vault".parse().unwrap(), config.clone()).await;
         let live = client.found(Link::found(first.unwrap(), &keys)).await.unwrap();
         let next = std::sync::Arc::new(live.epoch.successor(config).unwrap());
         let sign = |next: &std::sync::Arc<Epoch>, by: &SecretKey| {
@@ -126,7 +126,7 @@ fn a_removal_gathers_its_votes_across_a_power_cut_though_every_hostile_seat_has_
     };
     let config = Config::new(keys.iter().enumerate().map(member).collect(), 2000);
     let last_vote = network.with_client(async |client| {
-        let first = Epoch::first(client.trust().network, "vault".parse().unwrap(), config.clone());
+        let first = client.first_epoch("vault".parse().unwrap(), config.clone()).await;
         let live = client.found(Link::found(first.unwrap(), &keys)).await.unwrap();
         let keeping = |seats: usize, by: &SecretKey| {
             let next = live.epoch.successor(Config::new(config.members[..seats].to_vec(), 2000));
@@ -198,7 +198,7 @@ fn large_answers_that_go_through_another_node_cost_no_frame() {
     };
     let has_dropped = network.with_client(async |client| {
         let (committee, subject) = ("guarded".parse().unwrap(), Subject::Proposal);
-        let first = Epoch::first(client.trust().network, committee, alone(&member)).unwrap();
+        let first = client.first_epoch(committee, alone(&member)).await.unwrap();
         let live = client.found(Link::found(first, [&member])).await.unwrap();
         let next = live.epoch.successor(guarded_by(&guardians, &member)).unwrap();
         // Equal answers in a row travel as one, so it reads two proposals by turns.

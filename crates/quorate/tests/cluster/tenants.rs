@@ -24,7 +24,7 @@ impl Network {
         };
         let config = Config::new(["a", "b"].into_iter().zip(&keys).map(member).collect(), 2);
         self.with_client(async |client| {
-            let epoch = Epoch::first(client.trust().network, name.parse().unwrap(), config.clone());
+            let epoch = client.first_epoch(name.parse().unwrap(), config.clone()).await;
             let view = client.found(Link::found(epoch.unwrap(), &keys)).await.unwrap();
             let (epoch, author, terms) =
                 (&view.epoch, key().public_key(), || quorate_client::terms(&view, 600_000));
@@ -310,8 +310,7 @@ fn a_credential_with_no_quota_cannot_found_so_much_that_another_cannot() {
         fs::write(&path, format!("token = '{name}-{TOKEN}'\n{file}")).unwrap();
         network.with_client(async |client| {
             for count in 0.. {
-                let epoch =
-                    Epoch::first(client.trust().network, names.next().unwrap(), config.clone());
+                let epoch = client.first_epoch(names.next().unwrap(), config.clone()).await;
                 if let Err(failure) = client.found(Link::found(epoch.unwrap(), &keys)).await {
                     return (count, failure.to_string());
                 }

@@ -11,8 +11,8 @@ use quorate_crypto::SecretKey;
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Choice, Config, Endorsement, Epoch, Failure, Id, Link, Member, Name, Open, Payload, Refusal,
-    Subject, Vote,
+    Choice, Config, Endorsement, Failure, Id, Link, Member, Name, Open, Payload, Refusal, Subject,
+    Vote,
 };
 use serde_json::Value;
 use std::fs;
@@ -54,7 +54,7 @@ pub fn connect(desk: &Desk, dir: &str) -> Client {
 async fn work(client: Client, number: u8, approvals: Approvals) -> Result<()> {
     let (committee, key) = (format!("load-{number}").parse()?, SecretKey::from_seed([number; 32]));
     let config = Config::new(vec![Member::voter(committee, key.public_key())], 1);
-    let genesis = Epoch::first(client.trust().network, committee, config)?;
+    let genesis = client.first_epoch(committee, config).await?;
     let live = client.found(Link::found(genesis, [&key])).await?;
     for choice in [Choice::Approve, Choice::Withdraw].into_iter().cycle() {
         let (terms, payload) =

@@ -1,6 +1,7 @@
 //! Each command that has `--out` runs online in one network and by file in its twin. Both must end alike.
 
 use crate::desk::{Desk, ONE_NODE};
+use quorate_protocol::GenerationId;
 use serde_json::Value;
 
 const PEOPLE: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
@@ -69,6 +70,9 @@ fn without_ids(json: Value) -> Value {
             let mut items = Vec::from_iter(items.into_iter().map(without_ids));
             items.sort_by_key(Value::to_string);
             items.into()
+        }
+        Value::String(key) if key.parse().is_ok_and(|it| GenerationId::of_stamp(&it).is_some()) => {
+            "a stamp".into()
         }
         other => other,
     }

@@ -14,7 +14,7 @@ use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_crypto::SecretKey;
 use quorate_executor::store::{Location, Overview};
-use quorate_protocol::{Choice, Config, Epoch, Link, Member, Open, Payload, Subject, Vote};
+use quorate_protocol::{Choice, Config, Link, Member, Open, Payload, Subject, Vote};
 use serde_json::{Value, json};
 use std::io::Write;
 use std::time::Duration;
@@ -86,8 +86,7 @@ impl Desk {
         let found = async |client: &Client, name: String| {
             let config =
                 Config::new(vec![Member::voter("a".parse().unwrap(), key.public_key())], 1);
-            let epoch =
-                Epoch::first(client.trust().network, name.parse().unwrap(), config).unwrap();
+            let epoch = client.first_epoch(name.parse().unwrap(), config).await.unwrap();
             let view = client.found(Link::found(epoch, [&key])).await.unwrap();
             for payload in payloads {
                 let open = Open {

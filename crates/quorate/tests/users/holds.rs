@@ -379,7 +379,8 @@ fn http_gives_the_clearance_in_reads_pages_and_streams() {
 
     rotate(&desk, "--revoke carol.pub");
     assert_eq!(clearances(), ["revoked"; 2]);
-    assert_eq!(ask("committees/treasury")["revoked"][0], desk.read("carol.pub").trim());
+    let revoked = ask("committees/treasury")["revoked"].take();
+    assert!(revoked.as_array().unwrap().contains(&desk.read("carol.pub").trim().into()));
     desk.exits(0, &format!("quorate decision approve treasury {late} --yes"), "HELD");
     streamed("revoked");
 }

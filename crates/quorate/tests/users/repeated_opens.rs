@@ -4,7 +4,7 @@ use crate::desk::{Desk, ONE_NODE, treasury};
 use futures_util::future::join_all;
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_crypto::SecretKey;
-use quorate_protocol::{Choice, Config, Epoch, Link, Member, Open, Payload, Request};
+use quorate_protocol::{Choice, Config, Link, Member, Open, Payload, Request};
 use std::{collections::BTreeSet, sync::Mutex, time::Duration};
 
 const OPEN: &str = "quorate decision open treasury rent -c net/cluster.toml -k alice.key";
@@ -70,7 +70,7 @@ fn crowd(desk: &Desk, voters: u8, decisions: usize) {
         let options = Options { deadline: Duration::from_secs(90), ..Options::default() };
         let file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
         let client = Client::new(&file, options).unwrap();
-        let epoch = Epoch::first(client.trust().network, "crowd".parse().unwrap(), config).unwrap();
+        let epoch = client.first_epoch("crowd".parse().unwrap(), config).await.unwrap();
         let view = client.found(Link::found(epoch, &keys)).await.unwrap();
         let decide = async |_| {
             let open = Open {

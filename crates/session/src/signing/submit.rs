@@ -113,6 +113,13 @@ impl Session {
 
     async fn send(&self, request: &Request) -> Result<Reply> {
         self.client()?.call(request.clone()).await.answer.map_err(|why| match why {
+            Failure::Refused(why @ Refusal::Interrupted)
+                if matches!(request, Request::Found(_)) =>
+            {
+                anyhow::Error::from(Stop::Untraceable(why)).context(
+                    "its shard has begun a new generation since it was drafted, so draft it again",
+                )
+            }
             Failure::Refused(why @ (Refusal::Interrupted | Refusal::PastRetention)) => {
                 Stop::Untraceable(why).into()
             }

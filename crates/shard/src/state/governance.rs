@@ -1,6 +1,7 @@
 //! What changes a shard rather than one committee: foundings and roster orders.
 
 use super::{Command, Committee, ShardState, Slot};
+use quorate_planted::planted;
 use quorate_protocol::fleet::{Roster, RosterReceipt, SignedOrder};
 use quorate_protocol::ledger::Record;
 use quorate_protocol::proof::Receipt;
@@ -8,7 +9,30 @@ use quorate_protocol::{Epoch, Link, MIN_MAX_LIFE_MS, Millis, Name, Refusal};
 use std::sync::Arc;
 
 impl ShardState {
+    /// A taken name is told first, so a retry gets its first result in any generation.
     pub(super) fn check_founding(&self, epoch: &Epoch, now: Millis) -> Result<(), Refusal> {
+        self.check_founding_but_for_its_stamp(epoch, now)?;
+        self.check_stamp(epoch)
+    }
+
+    /// A founding that names another generation may be one that a loss has taken, with keys that its
+    /// committee had revoked since.
+    ///
+    /// The clients of 0.9.0 name none. They may found until the upgrade is finished, but not on a shard that
+    /// has lost data, since a fleet that loses everything begins again at level 7.
+    fn check_stamp(&self, epoch: &Epoch) -> Result<(), Refusal> {
+        match Vec::from_iter(epoch.config().stamps())[..] {
+            _ if planted!("any-founding-is-taken") => Ok(()),
+            [named] if named == self.generation_id() => Ok(()),
+            [_] => Err(Refusal::Interrupted),
+            [] if !self.saved.has_v8_entry && self.last_loss_ms() == 0 => Ok(()),
+            _ => Err(Refusal::invalid(
+                "a founding must name one generation of its shard; make it with a client of 0.10.0 or later",
+            )),
+        }
+    }
+
+    fn check_founding_but_for_its_stamp(&self, epoch: &Epoch, now: Millis) -> Result<(), Refusal> {
         if epoch.network() != self.fleet_genesis.network() {
             return Err(Refusal::invalid("the genesis names another network"));
         }
@@ -42,7 +66,11 @@ impl ShardState {
     }
 
     pub(super) fn apply_founding(&mut self, link: Arc<Link>) {
-        if self.check_founding(link.epoch(), self.saved.time_ms).is_ok() {
+        // At level 7 only a leader reads the stamp, since replicas of 0.9.0 apply any founding.
+        let is_bound = !self.saved.has_v8_entry || self.check_stamp(link.epoch()).is_ok();
+        if is_bound
+            && self.check_founding_but_for_its_stamp(link.epoch(), self.saved.time_ms).is_ok()
+        {
             self.saved.foundings.record(self.saved.time_ms);
             let slot = self.slot_for(link.epoch().committee());
             self.extend_chain(slot, link);

@@ -35,7 +35,7 @@ fn every_kind_of_key_shares_an_entry_and_a_wallets_open_is_kept_once() {
     };
     let mut shard = Shard::new("a", 1);
     let config = Config::new(keys.iter().map(member).collect(), 4);
-    let epoch = Epoch::first(shard.live().network(), "people".parse().unwrap(), config).unwrap();
+    let epoch = shard.first_epoch("people".parse().unwrap(), config);
     shard.run(Request::Found(Link::found(epoch.clone(), &keys).into())).unwrap();
     shard.name = epoch.committee();
     let opens = keys
@@ -63,7 +63,7 @@ fn with_a_wallet(format: u8) -> (Shard, SecretKey) {
     let members = [("a", key('a')), ("walt", &wallet)]
         .map(|(name, key)| Member::voter(name.parse().unwrap(), key.public_key()));
     let config = Config::new(members.into(), 2);
-    let epoch = Epoch::first(shard.live().network(), "people".parse().unwrap(), config).unwrap();
+    let epoch = shard.first_epoch("people".parse().unwrap(), config);
     shard.name = epoch.committee();
     shard.run(Request::Found(Link::found(epoch, [key('a'), &wallet]).into())).unwrap();
     (shard, wallet)

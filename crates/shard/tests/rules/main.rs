@@ -8,6 +8,7 @@ mod enactments;
 mod envelopes;
 mod feed;
 mod finality;
+mod foundings;
 mod generations;
 mod horizons;
 mod lineage;

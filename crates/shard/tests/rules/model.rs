@@ -1,6 +1,6 @@
 //! Races the state against a model that keeps everything and recounts at every question.
 
-use crate::shard::{Item, LIFE_MS, Shard, config};
+use crate::shard::{Item, LIFE_MS, Shard, config, unstamped};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use quorate_protocol::reply::Outcome;
@@ -133,8 +133,8 @@ fn race(first: Seats, steps: Vec<Step>) {
         }
         let live = shard.live();
         assert_eq!(
-            (live.number() as usize, live.config()),
-            (epochs.len(), &epochs[epochs.len() - 1].config())
+            (live.number() as usize, unstamped(&live)),
+            (epochs.len(), epochs[epochs.len() - 1].config())
         );
     }
     assert_eq!(shard.chain().verify(&shard.trust(), None), Ok(shard.live()));

@@ -1,6 +1,6 @@
 //! Each test is a bug that a multisig or governance system has had in public.
 
-use crate::shard::{Item, LIFE_MS, Shard, config, key, outcome_of};
+use crate::shard::{Item, LIFE_MS, Shard, config, key, outcome_of, unstamped};
 use quorate_crypto::{Algorithm, Hash, PublicKey, SecretKey};
 use quorate_protocol::Choice::{Approve, Reject, Withdraw};
 use quorate_protocol::reply::Outcome::*;
@@ -17,7 +17,7 @@ fn members_and_threshold_change_in_one_step() {
         assert_eq!(shard.live(), old);
     }
     assert_eq!(shard.approve(&rotation, "g"), Executed);
-    assert_eq!(shard.live().config(), &config("abcdefg", 3));
+    assert_eq!(unstamped(&shard.live()), config("abcdefg", 3));
     let decision = shard.open('f').unwrap();
     assert_eq!(shard.approve(&decision, "f"), Open);
 }

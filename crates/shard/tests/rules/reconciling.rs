@@ -152,7 +152,7 @@ fn a_genesis_that_is_submitted_again_after_a_restore_of_format_3_has_its_referen
         shard.format = FORMAT;
         shard.lose_power();
         shard.name = "later".parse().unwrap();
-        let genesis = Epoch::first(shard.charter.network(), shard.name, config("a", 1)).unwrap();
+        let genesis = shard.first_epoch(shard.name, config("a", 1));
         shard.run(Request::Found(Link::found(genesis, [key('a')]).into())).unwrap();
         assert!(is_held(&mut shard, "17"));
         rotate(&mut shard);

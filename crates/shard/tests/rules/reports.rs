@@ -89,8 +89,9 @@ fn submit(shard: &mut Shard, by: char, next: Epoch, nonce: Option<Nonce>) -> Res
 }
 
 /// As a client proposes it that knows nothing of reports.
-fn propose_bare(shard: &mut Shard, next: Config) -> Result<Item, Refusal> {
+fn propose_bare(shard: &mut Shard, mut next: Config) -> Result<Item, Refusal> {
     let live = shard.live();
+    next.revoked.extend(live.config().stamps().map(GenerationId::stamp));
     let (number, next) =
         (live.number() + 1, Config { pardon: live.config().pardon.clone(), ..next });
     let next = Epoch::new(live.network(), shard.name, live.genesis(), number, live.hash(), next);
@@ -276,8 +277,14 @@ fn no_report_can_be_sent_again_after_a_pardon_and_a_new_one_counts() {
     assert_eq!(send(&mut shard, &old), Err(Refusal::Stale { named: 1, live: 4 }));
     assert_eq!(send(&mut shard, &Report { since: 3, ..old }), Err(Refusal::BadSignature));
     let live = shard.live();
-    let forgetful =
-        Epoch::new(live.network(), shard.name, live.genesis(), 5, live.hash(), config("ab", 2));
+    let forgetful = Epoch::new(
+        live.network(),
+        shard.name,
+        live.genesis(),
+        5,
+        live.hash(),
+        Config { pardon: None, ..live.config().clone() },
+    );
     assert_eq!(
         submit(&mut shard, 'a', forgetful.unwrap(), None),
         Err(Refusal::invalid(LinkError::DropsPardon))

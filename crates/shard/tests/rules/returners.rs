@@ -21,7 +21,8 @@ fn with_full_list_at(format: u8, routine: usize) -> Shard {
     let mut shard = Shard::of_format(format, Limits::default(), config("ab", 2));
     shard.rotate(config("abr", 2));
     shard.rotate(config("ab", 2));
-    shard.rotate(Config { revoked: (0..MAX_REVOKED).map(stranger).collect(), ..config("ab", 2) });
+    let room = MAX_REVOKED - shard.live().config().revoked.len();
+    shard.rotate(Config { revoked: (0..room).map(stranger).collect(), ..config("ab", 2) });
     (0..routine).for_each(|_| shard.rotate(config("ab", 2)));
     shard.rotate(config("abm", 2));
     shard.rotate(config("ab", 2));
@@ -141,11 +142,12 @@ fn the_thaw_that_fills_the_list_cannot_respell_a_reported_key() {
         let proposal = approved(shard, "a", next).0.proposal;
         enact(shard, &Approved::by(proposal, [key('a'), key('b'), own]))
     };
-    seat(&mut shard, &plain, MAX_REVOKED - 1).unwrap();
+    let room = MAX_REVOKED - shard.live().config().revoked.len();
+    seat(&mut shard, &plain, room - 1).unwrap();
     for by in ['a', 'b'] {
         let report = Report::sign(&shard.live(), plain.public_key(), key(by));
         send(&mut shard, &report).unwrap();
     }
-    assert!(is_for_returning(seat(&mut shard, &passkey, MAX_REVOKED).unwrap_err()));
+    assert!(is_for_returning(seat(&mut shard, &passkey, room).unwrap_err()));
     assert!(shard.live().config().frozen);
 }

@@ -541,9 +541,9 @@ fn marks_that_a_thief_proposes_and_approves_keep_out_no_revocation() {
 fn committees_with_no_founder_can_revoke_and_leave_a_founder_room_to() {
     let mut shard = Shard::new("ab", 2);
     shard.state.set_room(Room { witnessed_bytes: 256 << 10, ..Room::default() });
-    (0..280).for_each(|number| found(&mut shard, &format!("old-{number}"), "ab"));
+    (0..240).for_each(|number| found(&mut shard, &format!("old-{number}"), "ab"));
     found_next(&mut shard, "acme", &mut 0).unwrap();
-    let mut numbers = 0..280;
+    let mut numbers = 0..240;
     let (count, whose) = until_refused(|| {
         shard.name = format!("old-{}", numbers.next().unwrap()).parse().unwrap();
         let item = shard.propose('a', revoking("stuvwxyz", config("ab", 2)))?;
@@ -582,7 +582,7 @@ fn found_large(shard: &mut Shard, size: usize) -> (Vec<SecretKey>, Epoch) {
     let threshold = (2 * size).div_ceil(3) as Weight;
     let config = Config::new(keys.iter().enumerate().map(member).collect(), threshold);
     shard.name = "assembly".parse().unwrap();
-    let first = Epoch::first(shard.charter.network(), shard.name, config).unwrap();
+    let first = shard.first_epoch(shard.name, config);
     shard.run(Request::Found(Link::found(first.clone(), &keys).into())).unwrap();
     (keys, first)
 }
@@ -614,7 +614,7 @@ fn a_credential_that_founds_and_grows_all_it_can_leaves_room_for_others() {
     shard.state.set_room(room);
     let (count, whose) = until_refused(|| found_next(&mut shard, "greedy", &mut number));
     assert_eq!(whose, "committee_bytes: credential `greedy`");
-    assert!((160..=171).contains(&count), "{count} are not half of the pool");
+    assert!((137..=147).contains(&count), "{count} are not half of the pool");
     shard.restart();
     shard.state.set_room(room);
     assert_eq!(until_refused(|| found_next(&mut shard, "greedy", &mut number)).0, 0);
@@ -791,6 +791,7 @@ fn the_largest_rotation_costs_a_replica_one_check_of_each_signature() {
     let (mut shard, verifier) = (Shard::new("a", 1), Arc::<BulkVerifier>::default());
     shard.state = ShardState::new(&shard.charter, &shard.charter.roster(), 0, verifier.clone());
     shard.state.set_indexed(true);
+    shard.command(Command::Tick);
     let (keys, first) = found_large(&mut shard, MAX_MEMBERS);
     let config = first.config().clone();
     let (next, proposer) = (first.successor(config).unwrap().into(), keys[0].public_key());

@@ -1,6 +1,6 @@
 //! Time locks, vetoes and recoveries, one bad day at a time.
 
-use crate::shard::{Item, LIFE_MS, Shard, config, key};
+use crate::shard::{Item, LIFE_MS, Shard, config, key, unstamped};
 use quorate_protocol::Choice::{Approve, Reject, Veto, Withdraw};
 use quorate_protocol::reply::Outcome::{Executed, Expired, Interrupted, Open, Stale, Vetoed};
 use quorate_protocol::*;
@@ -153,7 +153,7 @@ fn guardians_replace_a_lost_quorum_after_their_own_delay() {
     shard.serve(2 * DELAY_MS - 1);
     assert_eq!(shard.outcome(&recovery), Open);
     shard.serve(DELAY_MS);
-    assert_eq!(*shard.chain().verify(&shard.trust(), None).unwrap().config(), guarded("amn", 2));
+    assert_eq!(unstamped(&shard.chain().verify(&shard.trust(), None).unwrap()), guarded("amn", 2));
 }
 
 #[test]

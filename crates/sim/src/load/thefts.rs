@@ -81,7 +81,7 @@ impl Load {
         mut config: Config,
     ) -> Epoch {
         let suspects = self.suspects.entry(epoch.committee()).or_default();
-        suspects.extend(&config.revoked);
+        suspects.extend(config.revoked_keys());
         let thaws = epoch.config().frozen && !config.frozen;
         let mut pardoned = suspects.clone();
         if self.is_calm {

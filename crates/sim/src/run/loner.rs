@@ -25,9 +25,15 @@ impl Loner {
         let mut names = (0..).filter_map(|at| format!("{prefix}{at}").parse::<Name>().ok());
         let name = names.find(|it| it.shard(world.scenario.shards) == shard).expect("a name");
         let (key, member) = operator(1);
-        let epoch = Epoch::first(world.charter.network(), name, Config::new(vec![member], 1));
-        let epoch = epoch.expect("a valid epoch");
-        let loner = Self { epoch: Arc::new(epoch.clone()), via };
+        let mut loner = Self { epoch: Arc::new(world.charter.fleet_genesis()), via };
+        let asked = loner.insist(world, &Request::Founding { committee: name });
+        let Ok(Reply::Founding { generation_id }) = asked else {
+            panic!("{asked:?} names no generation")
+        };
+        let config = Config::new(vec![member], 1);
+        let epoch = Epoch::first_in(generation_id, world.charter.network(), name, config)
+            .expect("a valid epoch");
+        loner.epoch = Arc::new(epoch.clone());
         loner.insist(world, &Request::Found(Link::found(epoch, [key]).into())).expect("a founding");
         loner
     }

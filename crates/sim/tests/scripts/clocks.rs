@@ -45,8 +45,8 @@ impl Script {
 
     /// As [`assert_listed_by_true_time`], with the one dated request that never waits for the clocks.
     fn date_a_founding(&mut self, node: NodeId) -> Millis {
+        let (committee, founding) = self.founding(&format!("at{}", self.world.time_of_day()));
         let sent_ms = self.world.time_of_day();
-        let (committee, founding) = self.founding(&format!("at{sent_ms}"));
         self.insist(node, founding).unwrap();
         let read = Request::Chain { committee, from: 1, limit: 1, times: true };
         let Ok(Reply::Chain(chain)) = self.insist(node, read) else { panic!("no chain") };

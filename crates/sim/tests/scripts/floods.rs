@@ -28,7 +28,7 @@ fn a_rotation_overtakes_the_large_opens_of_another_committee() {
     let mut script = Script::new(Scenario::calm(3, 3, 1));
     let (key, member) = operator(1);
     let config = Config::new(vec![member], 1);
-    let hog = Epoch::first(script.world.charter.network(), "hog".parse().unwrap(), config).unwrap();
+    let hog = script.first_epoch(0, "hog".parse().unwrap(), config);
     script.insist(0, Request::Found(Link::found(hog.clone(), [key]).into())).unwrap();
     let (_, consent) = script.prepare_rotation(0);
     let Request::Open(sample) = script.decision(0).0 else { unreachable!() };
@@ -67,7 +67,7 @@ fn an_archived_reference_is_found_beside_a_flood_of_another_committees() {
     let mut script = archiving(Scenario::calm(3, 3, 1));
     let (key, member) = operator(1);
     let config = Config::new(vec![member], 1);
-    let hog = Epoch::first(script.world.charter.network(), "hog".parse().unwrap(), config).unwrap();
+    let hog = script.first_epoch(0, "hog".parse().unwrap(), config);
     script.insist(0, Request::Found(Link::found(hog.clone(), [key]).into())).unwrap();
     let mut again = Vec::new();
     for epoch in [script.epoch.clone(), hog.into()] {
@@ -112,7 +112,7 @@ fn a_list_of_committees_overtakes_another_credentials_lists() {
     for nth in 0..100 {
         let (name, config) =
             (format!("c{nth}").parse().unwrap(), Config::new(vec![member.clone()], 1));
-        let epoch = Epoch::first(script.world.charter.network(), name, config).unwrap();
+        let epoch = script.first_epoch(0, name, config);
         script.insist(0, Request::Found(Link::found(epoch, [key]).into())).unwrap();
     }
     for nth in 0..=FLOOD {

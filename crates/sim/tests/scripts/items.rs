@@ -91,10 +91,11 @@ impl Script {
     }
 
     /// The founding of another committee. It has no time limit, so a leader logs it with no peer's word.
-    pub fn founding(&self, name: &str) -> (Name, Request) {
+    pub fn founding(&mut self, name: &str) -> (Name, Request) {
         let ((key, member), name) = (quorate_sim::operator(1), name.parse().unwrap());
-        let epoch = Epoch::first(self.world.charter.network(), name, Config::new(vec![member], 1));
-        (name, Request::Found(Arc::new(Link::found(epoch.unwrap(), [key]))))
+        let node = self.world.ids().find(|id| self.world.is_up(*id)).expect("a node runs");
+        let epoch = self.first_epoch(node, name, Config::new(vec![member], 1));
+        (name, Request::Found(Arc::new(Link::found(epoch, [key]))))
     }
 
     pub fn open(&mut self, node: NodeId, life_ms: u64) -> Item {

@@ -32,8 +32,7 @@ pub fn begin_takeover(script: &mut Script, node: NodeId) -> Item {
 pub fn found_neighbour(script: &mut Script, name: &str, safeguards: Option<Safeguards>) -> Epoch {
     let (key, member) = operator(7);
     let config = Config { safeguards, ..Config::new(vec![member], 1) };
-    let epoch =
-        Epoch::first(script.world.charter.network(), name.parse().unwrap(), config).unwrap();
+    let epoch = script.first_epoch(0, name.parse().unwrap(), config);
     script.insist(0, Request::Found(Link::found(epoch.clone(), [key]).into())).unwrap();
     epoch
 }

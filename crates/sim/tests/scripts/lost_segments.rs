@@ -64,8 +64,9 @@ fn lose_the_end_of_a_term(is_unclaimed: bool) {
     let early = script.approved(holder);
     script.world.sleep(1000);
     if is_unclaimed {
+        let (_, founding) = script.founding("last");
         script.world.cuts.extend(nodes.iter().map(|id| (*id, leader)));
-        script.world.submit(leader, 0, script.founding("last").1);
+        script.world.submit(leader, 0, founding);
         script.world.sleep(50);
     }
     let mut lost = sealed_segments(&mut script, holder).split_off(kept.len());

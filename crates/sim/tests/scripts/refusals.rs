@@ -32,10 +32,10 @@ fn a_refusal_of_a_second_copy_is_unknown_until_it_is_final() {
 #[test]
 fn a_report_that_was_filed_is_not_refused_for_a_rotation_in_the_same_entry() {
     let mut script = Script::new(Scenario::calm(3, 3, 1));
-    let (leader, network) = (script.replicas(0)[0], script.world.charter.network());
+    let leader = script.replicas(0)[0];
     let [(keeps, stays), (reports, leaves)] = [1, 2].map(operator);
     let config = Config::new(vec![Member { weight: 3, ..stays.clone() }, leaves.clone()], 1);
-    let first = Epoch::first(network, "vault".parse().unwrap(), config).unwrap();
+    let first = script.first_epoch(leader, "vault".parse().unwrap(), config);
     let founding = Link::found(first.clone(), [keeps, reports]);
     let Ok(Reply::Committee(view)) = script.insist(leader, Request::Found(founding.into())) else {
         panic!("it is not founded")

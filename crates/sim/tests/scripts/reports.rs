@@ -18,8 +18,7 @@ fn report(epoch: &Epoch, by: usize, stolen: usize) -> Request {
 /// Three of its four decide, so two stop it. An elder would need three.
 fn found(script: &mut Script) -> Epoch {
     let config = Config::new((1..=4).map(|it| operator(it).1).collect(), 3);
-    let first =
-        Epoch::first(script.world.charter.network(), "vault".parse().unwrap(), config).unwrap();
+    let first = script.first_epoch(0, "vault".parse().unwrap(), config);
     let link = Link::found(first.clone(), (1..=4).map(|it| operator(it).0));
     script.insist(0, Request::Found(link.into())).unwrap();
     first

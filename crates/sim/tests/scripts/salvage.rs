@@ -26,7 +26,7 @@ fn a_shard_with_more_epochs_than_an_entry_holds_is_restored() {
     let config = Config::new(keys.iter().enumerate().map(member).collect(), 1);
     let names: Vec<Name> = (0..170).map(|at| format!("large{at}").parse().unwrap()).collect();
     for name in &names {
-        let epoch = Epoch::first(script.world.charter.network(), *name, config.clone()).unwrap();
+        let epoch = script.first_epoch(shard[0], *name, config.clone());
         script.insist(shard[0], Request::Found(Arc::new(Link::found(epoch, &keys)))).unwrap();
     }
     script.cut_power(&shard);

@@ -57,9 +57,10 @@ fn largest(holders: &[SecretKey], revoked: &[SecretKey]) -> Config {
 /// Makes the largest committee, rotation and decision. Returns those requests, and reads of it all.
 async fn valid_requests(client: &Client) -> Vec<Request> {
     let (old, new) = (keys(0, 2 * MAX_MEMBERS), keys(10_000, 2 * MAX_MEMBERS));
-    let revoked = keys(20_000, MAX_REVOKED);
+    // The stamp of the founding takes the last place.
+    let revoked = keys(20_000, MAX_REVOKED - 1);
     let committee: Name = format!("x{:062}", 0).parse().unwrap();
-    let first = Epoch::first(client.trust().network, committee, largest(&old, &revoked)).unwrap();
+    let first = client.first_epoch(committee, largest(&old, &revoked)).await.unwrap();
     let genesis = Link::found(first.clone(), &old);
     let mut live = client.found(genesis.clone()).await.unwrap();
 

@@ -5,7 +5,7 @@ use crate::desk::{Desk, ONE_NODE, treasury};
 use crate::restores::lose_and_restore;
 use quorate_crypto::SecretKey;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Choice, Config, Epoch, Link, Member, Proposal, Subject, Vote};
+use quorate_protocol::{Choice, Config, Link, Member, Proposal, Subject, Vote};
 use tokio::runtime::Runtime;
 
 /// With so many members, `ROTATIONS` links take more than 2 MiB.
@@ -27,7 +27,7 @@ fn found(desk: &Desk) {
     let config = Config::new(members, 1);
     Runtime::new().unwrap().block_on(async {
         let client = connect(desk, "net");
-        let genesis = Epoch::first(client.trust().network, "vault".parse().unwrap(), config);
+        let genesis = client.first_epoch("vault".parse().unwrap(), config).await;
         client.found(Link::found(genesis.unwrap(), &keys)).await.unwrap();
     });
 }

@@ -2,6 +2,7 @@
 
 #[cfg(feature = "outside-tools")]
 mod clocks;
+mod lost_foundings;
 mod lost_revocations;
 mod positions;
 

@@ -116,7 +116,8 @@ impl Thief {
             6 => {
                 let name = format!("treasury-{}", self.rng.random::<u16>()).parse().unwrap();
                 let alone = Config::new(vec![Member::voter(name, by.public_key())], 1);
-                let first = Epoch::first(live.network(), name, alone).unwrap();
+                let first =
+                    Epoch::first_in(terms.generation_id, live.network(), name, alone).unwrap();
                 let found = Request::Found(Link::found(first.clone(), [&*by]).into());
                 [vec![found], payment(&first)].concat()
             }

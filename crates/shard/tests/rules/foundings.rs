@@ -1,0 +1,85 @@
+//! A founding counts only in the generation that it names.
+
+use crate::restores::restore;
+use crate::shard::*;
+use quorate_protocol::*;
+use quorate_shard::state::Command;
+
+/// A founding of `vault` by a client of 0.10.0, or with no generation by one of 0.9.0.
+fn founding(shard: &Shard, generation_id: Option<GenerationId>) -> Request {
+    let name = "vault".parse().unwrap();
+    let epoch = Epoch::first_in(generation_id, shard.charter.network(), name, config("a", 1));
+    Request::Found(Link::found(epoch.unwrap(), [key('a')]).into())
+}
+
+fn stamped(shard: &Shard) -> Request {
+    founding(shard, Some(shard.state.generation_id()))
+}
+
+fn at_level(level: u8) -> Shard {
+    Shard::of_format(level, Limits::default(), config("a", 1))
+}
+
+fn has_vault(shard: &mut Shard) -> bool {
+    shard.run(Request::Committee { committee: "vault".parse().unwrap() }).is_ok()
+}
+
+fn lacks_its_stamp(answer: Result<Reply, Refusal>) -> bool {
+    answer.is_err_and(|it| it.to_string().contains("must name one generation"))
+}
+
+#[test]
+fn a_founding_lapses_with_its_generation() {
+    for mut shard in [7, 8].map(at_level) {
+        let old = stamped(&shard);
+        shard.lose_power();
+        assert_eq!(shard.run(old), Err(Refusal::Interrupted));
+        assert!(!has_vault(&mut shard));
+        shard.run(stamped(&shard)).unwrap();
+    }
+}
+
+#[test]
+fn a_retry_gets_its_first_result_in_a_later_generation_and_at_a_later_level() {
+    for is_stamped in [true, false] {
+        let mut shard = at_level(7);
+        let request = if is_stamped { stamped(&shard) } else { founding(&shard, None) };
+        let Ok(Reply::Committee(first)) = shard.run(request.clone()) else { panic!() };
+        shard.format = 8;
+        shard.lose_power();
+        let Ok(Reply::Committee(again)) = shard.run(request) else { panic!() };
+        assert_eq!(again.epoch, first.epoch);
+    }
+}
+
+#[test]
+fn one_that_names_no_generation_is_refused_from_level_8_and_after_a_loss() {
+    let mut shard = at_level(8);
+    assert!(lacks_its_stamp(shard.run(founding(&shard, None))));
+
+    let mut shard = at_level(7);
+    restore(&mut shard, 1000);
+    shard.command(Command::CloseProving);
+    assert!(lacks_its_stamp(shard.run(founding(&shard, None))));
+    shard.run(stamped(&shard)).unwrap();
+}
+
+#[test]
+fn so_is_one_that_names_two() {
+    let mut shard = at_level(8);
+    let revoked = [shard.state.generation_id(), GenerationId([7; 16])].map(GenerationId::stamp);
+    let config = Config { revoked: revoked.into(), ..config("a", 1) };
+    let epoch = Epoch::first(shard.charter.network(), "vault".parse().unwrap(), config).unwrap();
+    assert!(lacks_its_stamp(shard.run(Request::Found(Link::found(epoch, [key('a')]).into()))));
+}
+
+/// A replica of 0.9.0 applies whatever founding its leader has logged, so at level 7 every replica must.
+#[test]
+fn replicas_read_the_stamp_only_from_level_8() {
+    for (level, is_applied) in [(7, true), (8, false)] {
+        let mut shard = at_level(level);
+        let Request::Found(link) = founding(&shard, Some(GenerationId([7; 16]))) else { panic!() };
+        shard.command(Command::Found(link));
+        assert_eq!(has_vault(&mut shard), is_applied);
+    }
+}
