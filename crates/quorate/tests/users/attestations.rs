@@ -5,6 +5,7 @@ use crate::new_values::serve_relay;
 use quorate_api::Wire;
 use quorate_api::pb::{self, reply::Kind, response::Answer};
 use quorate_client::{Challenge, Client, ClusterFile, Moment, Roster, Turn};
+use quorate_crypto::SecretKey;
 use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::{Choice, Endorsement, Subject, Vote};
@@ -191,12 +192,43 @@ fn a_relay_cannot_change_who_approved() {
 fn an_attestation_by_a_retired_key_pays_nothing() {
     let Payers { desk, id, genesis } = Payers::new(treasury(ONE_NODE));
     let mut file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
-    let successor = quorate_crypto::SecretKey::from_seed([9; 32]).public_key();
+    let successor = SecretKey::from_seed([9; 32]).public_key();
     file.retired_keys.push(std::mem::replace(&mut file.nodes[0].key, successor));
     desk.write("retired.toml", file.to_toml());
     let options = format!("treasury {id} -c retired.toml --genesis {genesis}");
     desk.ok(&format!("{PAYER} decision show {options}"));
     desk.exits(UNKNOWN, &format!("{PAYER} decision wait {options}"), "has left the fleet");
+}
+
+/// The cluster file still lists the removed node. A payer that has had no true attestation since the removal
+/// has the same knowledge as one whose fleet never changed, so it cannot refuse that key.
+#[test]
+fn one_true_attestation_tells_a_payer_that_a_key_has_left() {
+    static STOLEN: Mutex<Option<SecretKey>> = Mutex::new(None);
+    let forge = |response: &mut pb::Response| {
+        if let Some(Kind::Attestation(wire)) = kind(response)
+            && let Some(key) = &*STOLEN.lock().unwrap()
+        {
+            let it = Attestation::from_wire(wire.clone()).unwrap();
+            let sign = |message: &[u8]| Endorsement::new(key, message);
+            *wire = Attestation::new(it.fleet, it.nonce, 0, it.committees, sign).to_wire();
+        }
+    };
+    let desk = treasury("--nodes 2 --replicas 1 --shards 1");
+    let _relay = serve_relay(&desk, "old.toml", |_| true, forge);
+    let key = desk.path("net/nodes/1/node.key");
+    let stolen = quorate_keys::read_secret_key(key, quorate_keys::no_passphrase).unwrap();
+    desk.ok("quorate cluster remove --dir net 1");
+    let file = ClusterFile::load(desk.path("old.toml")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let [told, untold] = [(); 2].map(|()| Client::new(&file, Default::default()).unwrap());
+        let name = "treasury".parse().unwrap();
+        told.reader().attest_one(name).await.unwrap();
+        *STOLEN.lock().unwrap() = Some(stolen);
+        let refusal = told.reader().attest_one(name).await.unwrap_err().to_string();
+        assert!(refusal.contains("has left the fleet"), "{refusal}");
+        untold.reader().attest_one(name).await.unwrap();
+    });
 }
 
 /// The gate has only its cluster file. The relay is `curl`, and may ask for a committee that does not exist.

@@ -316,8 +316,10 @@ fn an_export_takes_any_offset_and_states_its_period() {
     desk.ok(&format!("{export} --since 2020-01-01T02:00:00+02:00 --until 2021-01-01"));
     let period = "from 2020-01-01T00:00:00.000Z until 2021-01-01T00:00:00.000Z";
     desk.exits(0, "quorate verify audit.jsonl", period);
-    let older = "sed 's/,\"coverage\".*/}}/' audit.jsonl > older.jsonl; quorate verify older.jsonl";
-    desk.exits(0, older, "NOT STATED");
+    desk.ok("sed 's/,\"coverage\".*/}}/' audit.jsonl > silent.jsonl");
+    desk.exits(7, "quorate verify silent.jsonl", "its signed list does not cover");
+    desk.ok("grep -v listing silent.jsonl | sed 's/\"lines\":4/\"lines\":2/' > older.jsonl");
+    desk.exits(0, "quorate verify older.jsonl --allow-unlisted", "NOT STATED");
 }
 
 /// What a watch prints up to its `count`th event, as pairs of an id or an epoch, and an outcome.
