@@ -264,17 +264,18 @@ fn an_inherited_checkpoint_of_another_shard_or_index_is_damage() {
 #[test]
 fn exports_signed_files_and_pins_are_still_read() {
     let desk = copy_of_fixture();
-    let verify = |files, saying| {
+    let verify = |files: &str, saying| {
         desk.exits(0, &format!("quorate verify --cluster cluster.toml {files}"), saying)
     };
-    verify("audit.jsonl", "verified treasury: 3 epochs");
+    verify("audit.jsonl --allow-unlisted", "verified treasury: 3 epochs");
+    desk.exits(6, "quorate verify --cluster cluster.toml audit.jsonl", "it has no signed list");
     // Its pin does not say who chose the genesis.
     let approved = "quorate verify --cluster cluster.toml chain.json certificate.json --approved";
     desk.exits(2, approved, "needs --genesis");
     let found = desk.json("quorate verify --cluster cluster.toml chain.json");
     assert_eq!(found["committees"][0]["pinned"], true);
     let genesis = &found["committees"][0]["genesis"];
-    desk.exits(0, &format!("{approved} --genesis {genesis}"), "is approved: 2 of 2");
+    verify(&format!("chain.json certificate.json --genesis {genesis}"), "is approved: 2 of 2");
     verify("vault.json", "verified vault");
     desk.exits(0, "quorate sign vote.json --review", "APPROVE a decision of treasury");
 
@@ -290,7 +291,10 @@ fn a_backup_and_the_files_of_version_2_are_still_read() {
     desk.ok("quorate cluster restore --from backup --dir net");
     desk.ok("quorate cluster up --dir net");
     let run = |line: &str| desk.ok(&format!("QUORATE_CLUSTER=net/cluster.toml quorate {line}"));
-    assert!(run("verify chain.json audit.jsonl").contains("verified treasury: 2 epochs"));
+    assert!(
+        run("verify chain.json audit.jsonl --allow-unlisted")
+            .contains("verified treasury: 2 epochs")
+    );
     desk.exits(6, "quorate decision list treasury --all --cluster net/cluster.toml", "approved");
 
     let executor = |state| {
