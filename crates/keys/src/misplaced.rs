@@ -57,7 +57,9 @@ fn secret_key_at(text: &str) -> Option<usize> {
 fn starts_secret_key(bytes: &[u8]) -> bool {
     match bytes {
         // After the length come a version, and the algorithm in PKCS#8 or the scalar in SEC1.
-        [0x30, ..=0x7f, rest @ ..] | [0x30, 0x81, _, rest @ ..] | [0x30, 0x82, _, _, rest @ ..] => {
+        [0x30, 0..=0x7f, rest @ ..]
+        | [0x30, 0x81, _, rest @ ..]
+        | [0x30, 0x82, _, _, rest @ ..] => {
             const ENCRYPTED: &[u8] = b"\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x05\x0d";
             matches!(
                 rest,
