@@ -18,6 +18,7 @@ use anyhow::{Context, Result};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_files::{Version, json, private};
+use quorate_planted::planted;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::{Epoch, Name, checked, proof::Trust};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
@@ -70,7 +71,10 @@ impl Pins {
     /// Checks the genesis that `epoch` names. Returns false if there was nothing to check it against.
     pub fn check(&self, epoch: &Epoch, pin: Option<&Pin>) -> Result<bool> {
         let (committee, genesis) = (epoch.committee(), epoch.genesis());
-        let expected = [("--genesis", self.demanded), ("the pin", pin.map(|pin| pin.genesis))];
+        let expected = [
+            ("--genesis", self.demanded),
+            ("the pin", pin.map(|pin| pin.genesis).filter(|_| !planted!("pin-is-ignored"))),
+        ];
         for (source, hash) in expected {
             if let Some(hash) = hash.filter(|hash| *hash != genesis) {
                 return Err(unverified(format!(

@@ -9,6 +9,7 @@
 use super::checked::{CheckedPage, Entry, Notes, approval};
 use super::{FeedOptions, LOOK_EVERY_MS, Place, Wait, Word};
 use crate::{Committee, Committees, Error, Live, Permits, Reader, Service, VerifiedCertificate};
+use quorate_planted::planted;
 use quorate_protocol::attestation::MAX_ATTESTED;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
@@ -179,7 +180,10 @@ impl Payer {
                     }
                 }
             }
-            if waits.is_empty() || permit.left_ms(service.now()) > 0 {
+            if waits.is_empty()
+                || permit.left_ms(service.now()) > 0
+                || planted!("payer-outlives-its-permit")
+            {
                 return Ok((count, waits));
             }
             permit =

@@ -118,7 +118,9 @@ impl ShardState {
             return Ok((slot, false));
         }
         // The number is not enough: a restore may have lost a pardon, and another been given in its place.
-        if since != live.reports_since() || report.pardon != live.pardon_hash() {
+        let follows_its_pardon =
+            report.pardon == live.pardon_hash() || planted!("report-outlives-a-lost-pardon");
+        if since != live.reports_since() || !follows_its_pardon {
             return Err(Refusal::Stale { named: since, live: live.number() });
         }
         let stolen = report.stolen.into();
