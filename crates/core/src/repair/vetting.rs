@@ -158,7 +158,15 @@ impl Vetting {
         for key @ (segment, id) in Vec::from_iter(due) {
             let last_round = self.polls.remove(&key);
             if let Some(seam) = self.judge_alone(&mut host.disk.store, segment, id)? {
-                let mut poll = last_round.filter(|it| it.seam == seam).unwrap_or(Poll::of(seam));
+                // Who has agreed still counts once the next entry can be read. A rivalry is about that entry.
+                let is_rivalry = self.unproved_ends.contains_key(&key);
+                let mut poll = match last_round {
+                    Some(poll) if poll.seam == seam => poll,
+                    Some(poll) if !is_rivalry && has_gained_next(&poll.seam, &seam) => {
+                        Poll { seam, ..poll }
+                    }
+                    _ => Poll::of(seam),
+                };
                 let covered = self.summaries.get(&id).map_or(0, |it| it.index);
                 poll.is_settled |= matches!(poll.seam, Seam::At { index, .. } if index <= covered);
                 let passes = poll.passes_or_asks(host, shards, Group::from_id(id))?;
@@ -305,6 +313,10 @@ impl Poll {
         }
         Ok(false)
     }
+}
+
+fn has_gained_next(before: &Seam, now: &Seam) -> bool {
+    matches!((before, now), (Seam::At { last, next: None, .. }, Seam::At { last: same, .. }) if last == same)
 }
 
 fn disown(store: &mut Store, segment: u64) {
