@@ -20,6 +20,7 @@ use crate::backfill::CopiedSegment;
 use crate::catalog::{Catalog, Group, Groups, Span};
 use crate::files::{Dir, FileName, checksum, encode};
 use crate::marks::Marks;
+use crate::repair::Inspection;
 use crate::{Error, GroupId, checkpoint, unless_damaged};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -122,9 +123,13 @@ impl Roll {
         dir.sync().map(|()| file)
     }
 
-    /// Takes the first sound copy.
+    /// Takes the first sound copy. If there is none, it takes one in which it can correct the wrong bytes.
     pub fn read(dir: &Dir, file: RollFile) -> Result<Self, Error> {
-        for name in file.names() {
+        let tries = file.names().map(|it| (it, false)).chain(file.names().map(|it| (it, true)));
+        for (name, corrects) in tries {
+            if corrects {
+                Inspection::of_frames(name, checkpoint::file_size(file.size)).finish(dir)?;
+            }
             let bytes = unless_damaged(checkpoint::read_as(dir, name, 0..file.size))?;
             if let Some(bytes) = bytes.filter(|it| checksum(it, (file.number, 0)) == file.checksum)
             {

@@ -7,7 +7,7 @@
 
 use super::{Statuses, older_rosters};
 use crate::host::Host;
-use quorate_protocol::fleet::{LEVEL, Level, Order};
+use quorate_protocol::fleet::{LEVEL, Level, Order, since};
 use quorate_protocol::{Failure, Refusal, Unknown};
 use std::collections::BTreeSet;
 
@@ -20,6 +20,11 @@ impl Host {
         if is_spoken && level > self.level {
             tracing::info!(level, "the fleet's level has risen");
             (self.level, self.outbox.output.level) = (level, Some(level));
+        }
+        // The host records a new level before it runs any job, so no file of that level comes first.
+        if self.level >= since::STORE_SUMMARIES {
+            self.disk.store.write_summaries();
+            self.witness.store_mut().write_summaries();
         }
         is_spoken
     }

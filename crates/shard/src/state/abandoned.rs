@@ -171,9 +171,17 @@ impl<A: ArchiveReader> ArchiveReader for Visible<'_, A> {
         after: Option<&Id>,
         limit: usize,
     ) -> Result<(super::lookup::Records, Option<Id>), Failure> {
-        let (mut records, end) = self.0.archived_page(slot, after, limit)?;
-        records.retain(|(id, record)| !self.1.hide(id, record));
-        Ok((records, end))
+        let (mut found, mut after) = (Vec::new(), after.copied());
+        // What is hidden takes no place on the page.
+        loop {
+            let (page, end) = self.0.archived_page(slot, after.as_ref(), limit)?;
+            let is_last = page.len() < limit;
+            found.extend(page.into_iter().filter(|(id, record)| !self.1.hide(id, record)));
+            if is_last || found.len() >= limit {
+                return Ok((found, end));
+            }
+            after = end;
+        }
     }
 
     fn referenced(

@@ -57,7 +57,7 @@ impl Rot {
         let bit = 8 * at as u64 + rng.random_range(0..8);
         disk.flip_bit(&path, bit).expect("a listed file");
         // One bit is nearly always corrected in place, and two have the file rewritten.
-        if path.ends_with(".archive") && at > 0 {
+        if (path.ends_with(".archive") || path.ends_with(".roll")) && at > 0 {
             disk.flip_bit(&path, 8 * (at as u64 - 1)).expect("a listed file");
         }
         self.0.push(flip);

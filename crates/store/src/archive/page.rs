@@ -8,6 +8,7 @@ use super::volume::{Volume, runs_with, search_run};
 use super::{Key, Place, Run, Search, Stamps, committee, key, stamp};
 use crate::Error;
 use crate::files::{Dir, FileName, OpenFile};
+use quorate_planted::planted;
 use std::collections::BTreeMap;
 
 /// Some of one committee's archived records, in key order.
@@ -44,6 +45,7 @@ pub fn read_page<'a>(
     let mut unread = BTreeMap::<(u64, Place), _>::new();
     for (nth, volume) in volumes.iter().enumerate() {
         let least = volume.stamps.least_from(start);
+        let least = least.filter(|it| *it > start || !planted!("page-skips-late-records"));
         unread.extend(least.map(|least| ((least, (nth, 0)), Unread::Volume(volume))));
     }
     let mut end = None;

@@ -5,6 +5,7 @@ use crate::Error;
 use crate::files::FileName;
 use crate::job::Work;
 use crate::roll::{COPIES, Roll, RollFile};
+use quorate_planted::planted;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
@@ -88,7 +89,9 @@ impl Store {
             self.garbage.release(self.log.staged(), std::mem::take(retiring));
         }
         let rolls = self.log.catalog.take_released_rolls();
-        if !rolls.is_empty() {
+        if planted!("roll-deleted-early") {
+            self.garbage.release(self.log.staged(), rolls);
+        } else if !rolls.is_empty() {
             (*retiring, *batch) = (rolls, closed);
             self.log.write_another_batch();
         }

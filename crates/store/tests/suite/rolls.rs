@@ -142,3 +142,11 @@ fn a_crash_at_any_write_leaves_every_roll_that_recovery_needs() {
         }
     }
 }
+
+#[test]
+fn a_wrong_byte_in_every_copy_is_corrected_at_the_start() {
+    let (disk, store) = rolled(30);
+    let expected = view(&store, 1).unwrap();
+    files_ending(&disk, ".roll").iter().for_each(|path| disk.flip_bit(path, 8 * 40).unwrap());
+    assert_eq!(view(&open(&disk), 1).unwrap(), expected);
+}
