@@ -1,18 +1,20 @@
 //! Ages a store, and measures at each age what might depend on it.
 //!
 //! ```sh
-//! TMPDIR=/dev/shm cargo run --release -p quorate-store --example years -- 5 52
+//! cargo run --release -p quorate-store --example years -- /dev/shm/years 5 52
 //! ```
 //!
-//! The arguments are ages in weeks. The store gets as many segments and archive files as a node with 20
-//! shards has after so long at 500 decisions a second, and one shard gets as many runs and tables too. The
-//! files are nearly empty and nothing is synced, so a year takes minutes. It needs 24 GB under `TMPDIR`.
+//! The arguments are a directory, and ages in weeks. A later run goes on with the store that it finds there.
+//! The store gets as many segments and archive files as a node with 20 shards has after so long at 500
+//! decisions a second, and one shard gets as many runs and tables too. The files are nearly empty and
+//! nothing is synced, so a year takes minutes. It needs 24 GB.
 //!
 //! Each age gives a line of JSON. The times are with a warm cache, and the counts of reads show what a cold
 //! one would cost. With `--old-layout` first, the store writes what release 0.9.0 does.
 
 use quorate_store::{Disk, File, IndexWish, Key, Leeway, Name, Options, RealDisk, Run, Store, key};
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
@@ -112,15 +114,16 @@ fn stamp(run: u64) -> u64 {
     (1_800_000_000_000 + 30_000 * run) << 16
 }
 
+/// How many archive files a shard has at this age.
+fn volumes_at(weeks: u64) -> u64 {
+    weeks * RUNS_PER_WEEK / RUNS_PER_VOLUME
+}
+
 /// A store that is being aged.
 struct Aging {
     disk: Arc<dyn Disk>,
     is_old_layout: bool,
-    segments: u64,
-    /// Those of shard 0.
-    runs: u64,
-    /// Those of each other shard.
-    volumes: u64,
+    weeks: u64,
     now_ms: u64,
 }
 
@@ -168,13 +171,13 @@ impl Aging {
 
     /// The segments come first, since in the old layout each repeats the list of all volumes.
     fn grow_to(&mut self, weeks: u64) {
-        let mut store = self.open(1, RUNS_PER_VOLUME);
-        for _ in std::mem::replace(&mut self.segments, weeks * SEGMENTS_PER_WEEK)..self.segments {
+        let (mut store, from) = (self.open(1, RUNS_PER_VOLUME), self.weeks);
+        for _ in from * SEGMENTS_PER_WEEK..weeks * SEGMENTS_PER_WEEK {
             Self::append_to_each(&mut store);
             store.flush().unwrap();
         }
         store = self.open(usize::MAX, RUNS_PER_VOLUME);
-        for run in std::mem::replace(&mut self.runs, weeks * RUNS_PER_WEEK)..self.runs {
+        for run in from * RUNS_PER_WEEK..weeks * RUNS_PER_WEEK {
             // The quiet committee has one decision a day.
             let committees = [BUSY, if run % (RUNS_PER_WEEK / 7) == 0 { QUIET } else { 3 }];
             Self::archive(
@@ -185,9 +188,10 @@ impl Aging {
             (run % 64 == 0).then(|| self.index(&mut store));
         }
         store = self.open(usize::MAX, 1);
-        for nth in std::mem::replace(&mut self.volumes, self.runs / RUNS_PER_VOLUME)..self.volumes {
+        for nth in volumes_at(from)..volumes_at(weeks) {
             (1..SHARDS).for_each(|shard| Self::add_volume(&mut store, shard, nth));
         }
+        self.weeks = weeks;
     }
 
     /// What heads, twins, seals and rolls add to a decision, while volumes come at their real rate.
@@ -197,7 +201,9 @@ impl Aging {
             let before = WRITTEN_BYTES.load(Relaxed);
             Self::append_to_each(store);
             match is_with_volume {
-                true => Self::add_volume(store, 1 + nth % (SHARDS - 1), self.volumes + nth),
+                true => {
+                    Self::add_volume(store, 1 + nth % (SHARDS - 1), volumes_at(self.weeks) + nth)
+                }
                 false => store.flush().unwrap(),
             }
             WRITTEN_BYTES.load(Relaxed) - before
@@ -221,26 +227,34 @@ fn measure<T>(what: &str, times: u32, mut work: impl FnMut(u64) -> T) {
 fn main() {
     let mut arguments = std::env::args().skip(1).peekable();
     let is_old_layout = arguments.next_if_eq("--old-layout").is_some();
-    let dir = tempfile::tempdir().unwrap();
-    let disk = Arc::new(Hasty(RealDisk::open(dir.path()).unwrap()));
-    let mut aging = Aging { disk, is_old_layout, segments: 0, runs: 0, volumes: 0, now_ms: 0 };
+    let dir = PathBuf::from(arguments.next().expect("name a directory, and then ages in weeks"));
+    let (disk, age_file) = (Arc::new(Hasty(RealDisk::open(&dir).unwrap())), dir.join("weeks"));
+    let weeks = std::fs::read_to_string(&age_file).map_or(0, |it| it.parse().unwrap());
+    let mut aging = Aging { disk, is_old_layout, weeks, now_ms: 0 };
     for weeks in arguments.map(|it| it.parse::<u64>().expect("an age is a number of weeks")) {
         let began = Instant::now();
-        aging.grow_to(weeks);
+        assert!(weeks >= aging.weeks.max(1), "a store only grows older");
+        if weeks > aging.weeks {
+            aging.grow_to(weeks);
+            std::fs::write(&age_file, weeks.to_string()).unwrap();
+        }
         let (built_s, framing) = (began.elapsed().as_secs(), aging.framing_per_decision());
         let [files, tables] = ["log", "log.index"].map(|it| aging.disk.list(it).unwrap().len());
         print!(r#"{{"weeks": {weeks}, "built_s": {built_s}, "files": {files}, "tables": {tables}"#);
         print!(r#", "framing_bytes_per_decision": {framing:.1}"#);
 
-        measure("start", 3, |_| aging.open(1, RUNS_PER_VOLUME));
-        let mut store = aging.open(1, RUNS_PER_VOLUME);
+        let mut opened = None;
+        measure("start", 1, |_| opened = Some(aging.open(1, RUNS_PER_VOLUME)));
+        let mut store = opened.unwrap();
         aging.index(&mut store);
         let (archive, index) = (store.snapshot(0), store.index(0).unwrap());
         let spread = |nth: u64, over: u64| (xxh3_128(&nth.to_le_bytes()) % u128::from(over)) as u64;
-        let record = |nth| key(BUSY, stamp(spread(nth, aging.runs)), &[1; 32]);
+        let record = |nth| key(BUSY, stamp(spread(nth, weeks * RUNS_PER_WEEK)), &[1; 32]);
         measure("free_reference", 1000, |nth| index.find(&name(&key(9, nth, &[0; 32]))).unwrap());
         measure("lookup", 1000, |nth| archive.get(&record(nth)).unwrap().unwrap());
-        measure("entry", 1000, |nth| archive.entry(1 + spread(nth, aging.segments)).unwrap());
+        measure("entry", 1000, |nth| {
+            archive.entry(1 + spread(nth, weeks * SEGMENTS_PER_WEEK)).unwrap()
+        });
         for (what, committee) in [("busy_page", BUSY), ("quiet_page", QUIET), ("empty_page", 9)] {
             let start = key(committee, 0, &[0; 32]);
             measure(what, 3, |_| archive.page(&start, 100, RUNS_PER_VOLUME as usize).unwrap());
