@@ -1,0 +1,71 @@
+# The tags and layouts of level 8
+
+> One table of every number that level 8 takes or reserves. Several features change formats in one release, and a tag that is hashed or stored can never be given again.
+
+## The problem
+
+Holds, timelines and the shelf were each designed with ledger tag 13. Postcard numbers an enum's variants by position, and a ledger's digests are permanent, so two features that land in a different order than planned would each read the other's records. So one table has them all.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A level for each feature | Rejected. A release speaks two levels, so each would need a release and an order of its own |
+| Land placeholder variants for all that is planned | Rejected. They are dead code, and a plan that changes leaves a hole for ever |
+| **One open level, and reservations on paper** | Chosen. Until the release no data of level 8 is kept, so features land in any order with no migration between them |
+
+So a *positional* tag is taken by landing, and this page follows the code. We had planned `Outcomes` as 13 and `Hold` as 14, and they landed the other way round, which cost nothing. A number that is *written out*, such as a flag in signed bytes or an order's tag, is reserved here, since vectors and three clients repeat it.
+
+## Rules
+
+- A gate compares with a constant in `fleet::since` that is named after its feature. A shard's own rules ask whether its log has an entry of level 8.
+- A new variant goes last. New state goes in `stored/v8.rs`, and its one-time step in `enter_format`.
+- Postcard has no optional fields. A new field between nodes is a new variant that is sent only at level 8, or a value that trails its message.
+- When 0.10.0 is released, this level is closed and gets its fixtures. What is still reserved then takes level 9.
+
+## Taken
+
+| Where | Number | What | Gate |
+|---|---|---|---|
+| A frame, an entry, a checkpoint, `owner` | 8 | The level. An entry keeps the layout of version 6, and a checkpoint is `v8::Added` before that of version 7 | |
+| The peers' handshake | 10 | The version of level 8 | |
+| A backup | 6 | The version of a backup at level 8 | |
+| Ledger record | 13 | `Hold` | `RECORDED_HOLDS` |
+| Ledger record | 14 | `HoldsRecorded` | `RECORDED_HOLDS` |
+| Ledger record | 15 | `Outcomes` | The log's first entry of level 8 |
+| Ledger record | 16 | `Salvaged` | The log's first entry of level 8 |
+| A shard's command | The last | `RecordHolds`, `RecordOutcomes` | As their records |
+| A piece of a salvage | The last | `Witnessed::Hold`, `Witnessed::EveryHold` | `RECORDED_HOLDS` |
+| `v8::Added` | In this order | `holds`, `recording` | |
+| A witness's directory | A tail, written only if it is not empty | The newest hold of each committee, and the newest record of outcomes | |
+| Order | 13 in signed bytes | `Intent`, which no client can send (E33) | `AGREED_GIVE_UPS` |
+| A watch's cursor | | A hash of the events up to it | `HASHED_CURSORS` |
+| A store | | Rolls for its long lists, and each archive file's list of committees | `STORE_SUMMARIES` |
+| The first entry of level 8 | | A full table of dates from level 6 gets a peak (M91) | |
+
+These need no level, since they never pass between nodes or change a stored layout:
+
+| Where | Number | What |
+|---|---|---|
+| `Request` and `Reply` in the proto | 70 | `founding` |
+| The same | 80, 81 | `attest` and `attestation`, `listing` |
+| `Outcomes` in the proto | 6 | Reserved. It was `named_bookmark` |
+| Signing tags | | `quorate/1/attestation`, `quorate/1/listing` |
+| A founding's generation | | One entry of `revoked` that begins with `quorate/founded:`. A founding without it is refused from level 8 |
+| A disk's token | | The name of the file `id-…`, and `own_directory` in `node.peers.json`, where 0.9.0 kept its id |
+
+## Reserved
+
+| For | Where | Number |
+|---|---|---|
+| A policy's hash | The number that holds `frozen` in a config's signed bytes | Adds 128, and `hash` after the rules |
+| Stoppers | The same | Adds 256, and `list(name)` after that |
+| Both | An epoch in a ledger record, in place of `frozen` | 6: the same as 5, then an optional hash and a list of names. One form serves both |
+| A rejection's reason | Signed bytes | A new tag, `quorate/1/reasoned-vote`, so that a plain vote's bytes stay as they are |
+| A stop | A decision's archived record | One bit that says that a stopper withdrew it, since a stop keeps the reference and the opener's withdrawal frees it. The outcome stays `withdrawn` |
+| Leading zones | Order | 14 in signed bytes. It makes a version of the roster |
+| The shelf | Order | 15 in signed bytes. It makes a version of the roster |
+| The shelf | A shard's command, and `v8::Added` | `Shelved`, and the list of packs. It needs no ledger record |
+| A dead witness's excuse | Ledger record | `Excuse`, as the next free tag |
+| A rotation that is witnessed before it is active | Ledger record, and `v8::Added` | `Seal`, as the next free tag, and the sealed epochs |
+| Requests of the gate and of `decision trace` | `Request` and `Reply` in the proto | 90 to 99 |
