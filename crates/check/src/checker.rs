@@ -33,17 +33,6 @@ impl Checker {
         }
     }
 
-    /// Call this before an order to raise the level is sent, if the header has a first level.
-    pub fn expect_upgrade(&mut self) {
-        self.circumstances.may_have_risen = true;
-    }
-
-    /// Says whether every node that can still run has the new level. Later reports then earn no excuse from the upgrade.
-    pub fn note_levels(&mut self, at: Micros, have_all_risen: bool) {
-        let risen_at = &mut self.circumstances.risen_at;
-        *risen_at = have_all_risen.then(|| risen_at.unwrap_or(at));
-    }
-
     /// Returns the promise that this record breaks. The findings count it too.
     pub fn handle(&mut self, record: &Record) -> Option<Violation> {
         self.verdict.records += 1;

@@ -35,10 +35,6 @@ pub(crate) struct Circumstances {
     pub retention: Option<Micros>,
     /// Each rise of the latest `submit_by` among proposals, with its time.
     pub horizons: Vec<(Micros, Micros)>,
-    /// An order to raise the level has been sent.
-    pub may_have_risen: bool,
-    /// Since then, every node has been known to have the new level.
-    pub risen_at: Option<Micros>,
 }
 
 impl Circumstances {
@@ -59,8 +55,6 @@ impl Circumstances {
             upsets,
             retention: self.retention,
             horizons: &self.horizons,
-            may_have_risen: self.may_have_risen,
-            risen_at: self.risen_at,
         }
     }
 }
@@ -73,8 +67,6 @@ pub(crate) struct Moment<'a> {
     pub upsets: Upsets,
     pub retention: Option<Micros>,
     pub horizons: &'a [(Micros, Micros)],
-    pub may_have_risen: bool,
-    pub risen_at: Option<Micros>,
 }
 
 impl Moment<'_> {
@@ -85,20 +77,6 @@ impl Moment<'_> {
     pub fn upset_since(&self, kind: Upset, time: Micros) -> bool {
         let holds = |kind: Upset| self.upsets.0[kind as usize] >= Some(time);
         holds(kind) || kind == Upset::Loss && holds(Upset::FleetLoss)
-    }
-
-    /// Whether the rules of level 7 are sure not to hold yet. A restore may bring them with no order.
-    pub fn is_at_level_6(&self) -> bool {
-        self.header.first_level == 6
-            && !self.may_have_risen
-            && !self.upset_since(Upset::FleetLoss, 0)
-    }
-
-    /// Whether the shard may have entered level 7 after `time`.
-    pub fn may_have_risen_since(&self, time: Micros) -> bool {
-        self.header.first_level < 7
-            && self.may_have_risen
-            && self.risen_at.is_none_or(|at| time <= at)
     }
 
     /// Whether most of the shard has restarted, with or without its disks.

@@ -5,7 +5,6 @@ use quorate_check::record::{Header, Micros, Upset};
 use quorate_check::{Checker, Violation};
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_protocol::fleet::Charter;
-use quorate_protocol::fleet::Order;
 use quorate_protocol::proof::{Certificate, Trust};
 use quorate_protocol::{Answer, Millis, Request, ShardId};
 use std::collections::BTreeMap;
@@ -63,16 +62,7 @@ impl Referee {
     pub fn sending(&mut self, now_ms: Millis, request: &Request) -> Sent {
         let at = self.tick(now_ms);
         let is_forged = self.is_forged(request);
-        if matches!(request, Request::Order(it) if matches!(it.order, Order::RaiseLevel { .. })) {
-            self.checker.expect_upgrade();
-        }
         self.observer.sending(at, request, is_forged)
-    }
-
-    /// See [`Checker::note_levels`].
-    pub fn note_levels(&mut self, now_ms: Millis, have_all_risen: bool) {
-        let at = self.tick(now_ms);
-        self.checker.note_levels(at, have_all_risen);
     }
 
     /// See [`Observer::recall_stop`].

@@ -82,7 +82,7 @@ impl Committee {
         let by_votes = || match self.proposals.get(&id) {
             Some(it) => {
                 it.may_have_failed(moment)
-                    || self.may_be_barred(it, true, moment)
+                    || self.may_be_barred(it, true)
                     || self.chain.is_void()
                     || self.highest_possible() >= it.next.number
             }

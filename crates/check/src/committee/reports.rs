@@ -171,8 +171,7 @@ impl Committee {
     /// Whether `report` may hold the approvals though no quorum was seen to accuse its key.
     fn may_hold(&self, live: &Epoch, report: &Report, moment: &Moment) -> bool {
         let sent = self.reports.first_sent[report];
-        let is_in_doubt =
-            moment.upset_since(Upset::Loss, sent) || moment.may_have_risen_since(sent);
+        let is_in_doubt = moment.upset_since(Upset::Loss, sent);
         let mut all = self.reports.signed.iter().chain(&self.reports.implied);
         self.has_demoted(live, report)
             || is_in_doubt
@@ -357,8 +356,7 @@ impl Committee {
                 Justification,
                 "nobody sent {report:x?}"
             );
-            let is_settled = live.revoked.contains(&report.stolen)
-                || moment.is_at_level_6() && live.revokes_either(report);
+            let is_settled = live.revoked.contains(&report.stolen);
             require!(!is_settled, Justification, "{report:x?} is settled");
         }
         for (report, (at, _)) in standing.iter().filter(|_| !self.chain.is_void()) {
@@ -420,12 +418,7 @@ impl Committee {
         *earliest = number.min(*earliest);
     }
 
-    pub(super) fn may_be_barred(
-        &self,
-        proposal: &Proposal,
-        was_open: bool,
-        moment: &Moment,
-    ) -> bool {
+    pub(super) fn may_be_barred(&self, proposal: &Proposal, was_open: bool) -> bool {
         let is_pardoned = |it: &Report| {
             proposal.next.pardoned().contains(&it.stolen)
                 && self.was_shown(it, proposal.item.first_sent)
@@ -434,12 +427,7 @@ impl Committee {
         };
         let mut sent =
             self.reports.signed.iter().chain(&self.reports.implied).filter(|it| !is_pardoned(it));
-        let bars = |parent| {
-            sent.any(|it| match moment.is_at_level_6() {
-                true => proposal.next.is_barred_by(it, parent),
-                false => proposal.next.may_be_barred_by(it, parent, was_open),
-            })
-        };
+        let bars = |parent| sent.any(|it| proposal.next.may_be_barred_by(it, parent, was_open));
         proposal.named.as_deref().is_some_and(bars)
     }
 
@@ -452,7 +440,7 @@ impl Committee {
             let was_open = !matches!(answer, Answer::Refused(Refusal::Reported));
             let is_in_doubt = !was_open && self.may_be_in_doubt(proposal, moment);
             require!(
-                is_in_doubt || self.may_be_barred(proposal, was_open, moment),
+                is_in_doubt || self.may_be_barred(proposal, was_open),
                 Justification,
                 "no report bars it"
             );

@@ -129,7 +129,7 @@ fn a_report_that_follows_its_keys_removal_excuses_no_hold() {
 }
 
 #[test]
-fn an_upgrade_excuses_a_hold_only_for_reports_that_were_sent_before_it() {
+fn two_revocations_that_each_lack_a_quorum_excuse_no_hold() {
     let lock = Safeguards {
         rotation_delay: 100 * SECOND,
         veto_threshold: 1,
@@ -140,13 +140,12 @@ fn an_upgrade_excuses_a_hold_only_for_reports_that_were_sent_before_it() {
     let first = Epoch { safeguards: Some(lock.into()), ..epoch(1, &[1, 2, THIEF], 1, 2) };
     let next = Epoch { revoked: vec![THIEF], ..epoch(2, &[1, 2], 1, 2) };
     let mut story = approved_under(&first);
-    let before = story.now;
     for (item, by) in [(5, 1), (7, 2)] {
         let (outcome, votes) = (Outcome::Open, Default::default());
         let open = Answer::Proposal { next: next.hash, outcome, tally: None, votes };
         story.propose("", item, by, &next, open);
     }
     let held = shown(&story, story.now + 1, Some(Frozen));
-    assert!(held.passes_with_an_upgrade(story.now));
-    assert!(!held.passes_with_an_upgrade(before));
+    let checked = held.check(Header { first_level: 7, ..header() });
+    assert!(quorate_check::judge(vec![checked], 0).violations > 0);
 }

@@ -136,7 +136,7 @@ fn from_level_7_a_signed_report_outlasts_the_revocation_of_its_reporter() {
             let header = Header { first_level, ..header() };
             quorate_check::judge(vec![story.check(header)], 0).by_promise.contains_key(&T)
         };
-        assert_eq!([6, 7].map(violations), [false, true]);
+        assert_eq!([0, 7].map(violations), [false, true]);
     }
 }
 
@@ -151,15 +151,15 @@ fn from_level_7_so_does_one_that_was_implied_of_a_seated_key() {
     let revoking = Epoch { hash: 7, frozen: true, revoked: vec![THIEF], ..epoch(2, &[1, 2], 2, 2) };
     story.propose("", 3, 1, &revoking, proposal(&revoking, Outcome::Open, &[]));
     story.rotate(5, &Epoch { revoked: vec![1], ..epoch(2, &[2, THIEF], 2, 2) }, &[2, THIEF]);
-    assert_eq!([6, 7].map(|level| breaks_at(&story, level)), [false, true]);
+    assert_eq!([0, 7].map(|level| breaks_at(&story, level)), [false, true]);
 }
 
 #[test]
-fn at_level_6_no_report_bars_a_thaw_that_revokes_its_reporter() {
+fn a_report_may_bar_a_thaw_that_revokes_its_reporter() {
     let thaw = Epoch { revoked: vec![1], ..epoch(2, &[2], 1, 1) };
     let mut story = reported_once(&of_three(1, true));
     story.propose("", 5, 1, &thaw, Answer::Refused(Refusal::Reported));
-    assert_eq!([6, 7].map(|level| breaks_at(&story, level)), [true, false]);
+    assert!(!breaks_at(&story, 7));
 }
 
 #[test]

@@ -201,14 +201,6 @@ impl Story {
         checker.finish()
     }
 
-    /// In a fleet that began at level 6, and all of whose nodes had level 7 by `risen_at`.
-    pub fn passes_with_an_upgrade(&self, risen_at: Micros) -> bool {
-        let mut checker = Checker::new(Header { first_level: 6, ..header() });
-        checker.expect_upgrade();
-        checker.note_levels(risen_at, true);
-        self.steps.iter().all(|(_, record)| checker.handle(record).is_none())
-    }
-
     pub fn verdict(&self) -> Verdict {
         judge(vec![self.check(header())], 0)
     }

@@ -7,13 +7,9 @@ use rand::Rng;
 impl Run {
     /// Gives the order, again and again, from some moment at which every machine has the next release.
     pub(super) fn tend_upgrade(&mut self) {
-        let Self { world, load, faults, .. } = self;
+        let Self { world, load, .. } = self;
         let has_risen = world.machines.iter().any(|it| it.level > world.scenario.first_level);
         assert!(!has_risen || world.upgrading == Some(1.0), "the level has risen with no order");
-        let mut left = world.ids().filter(|id| !faults.destroyed.contains(id));
-        let have_all =
-            left.all(|id| world.machines[id as usize].level > world.scenario.first_level);
-        load.client.referee.note_levels(world.time_of_day(), has_risen && have_all);
         if world.machines.iter().all(|it| it.has_next_release) && world.rng.random_bool(0.01) {
             world.upgrading = Some(1.0);
             let order = Order::RaiseLevel { level: world.scenario.newest_level(true).into() };
