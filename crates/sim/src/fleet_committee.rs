@@ -53,6 +53,10 @@ impl FleetCommittee {
         }
     }
 
+    pub fn sign(&self, world: &World, order: Order) -> Request {
+        signed_by(world, self.live(), order)
+    }
+
     /// Sends an order once, whatever comes of it.
     pub fn offer(&self, world: &mut World, client: &mut Client, order: Order) {
         let (signed, asked) = (signed_by(world, self.live(), order), client.any_node(world));

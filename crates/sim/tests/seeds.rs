@@ -30,6 +30,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("readers", "losses withheld"),
     ("runs", "wrong_clocks_at_losses replaced_leaders_woken bare_majorities unmounted_shards"),
     ("verdicts", "Own Empty Older Another"),
+    ("late_orders", "void finished"),
     ("upsets", "Restart Loss FleetLoss Clocks SplitClocks"),
 ];
 

@@ -42,8 +42,11 @@ pub(crate) struct Inheritance {
 
 impl Inheritance {
     pub fn of(fleet: &Fleet, ledgers: &Ledgers) -> Self {
-        let gives_up_nodes =
-            |order: &Order| !order.gives_up().is_empty() || order.rebuilds().is_some();
+        let gives_up_nodes = |order: &Order| match order {
+            // Whoever learns of a second round carries its order out.
+            Order::Intent { round, .. } => *round > 1,
+            _ => !order.gives_up().is_empty() || order.rebuilds().is_some(),
+        };
         let orders = fleet.orders().iter().filter(|(_, it)| gives_up_nodes(&it.order));
         Self {
             orders: orders.map(|(id, _)| *id).collect(),

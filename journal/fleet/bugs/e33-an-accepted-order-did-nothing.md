@@ -60,3 +60,5 @@ Either costs that one node's disk again. Each order was signed, and its outcome 
 A cure needs ballots that are stored, which is consensus on the orders.
 
 A second model found no smaller one, by reading. If the first node stored the order only after its peers, the first of those could be cut off with it instead. If a revival voided an earlier write-off, a node that had already held an election without that voter could not undo it.
+
+From level 8, [write-offs and revivals take turns](../orders-take-turns.md), which ends this case.

@@ -105,3 +105,7 @@ Where a file system records no births, that file's last change of status stands 
 **Left.** There, a `chown` or `chmod` of the original makes it pass for a new copy. And no node can tell a copy on which it has never run from a rollback.
 
 **Test.** `the_originals_that_a_move_to_new_disks_left_under_mount_points_do_not_count`.
+
+## Since 0.10.0
+
+[A token that each start renews](../a-token-names-the-disk.md) has replaced the rules about dates, births and moves, and ended what they left.

@@ -15,3 +15,5 @@
 **Test.** `no_word_makes_a_directory_count_that_missed_the_last_start_of_the_last_release`.
 
 **Why what is left has no test.** With no list, or with dates that fit, the node has the same files whether the word is true or not. `nodes_that_keep_no_list_of_peers_come_back_from_a_power_cut_by_a_word_that_holds_once` demands that it is believed, so no code could pass a test that demands the opposite.
+
+**Since 0.10.0** no date is read. [A token](../a-token-names-the-disk.md) refuses the word for an older directory, and a test shows both executions of what is left.

@@ -6,6 +6,7 @@
 
 use super::Statuses;
 use crate::host::Host;
+use quorate_protocol::fleet::{Node, Roster};
 use serde::{Deserialize, Serialize};
 
 /// Sums up a set of detached orders.
@@ -54,6 +55,22 @@ pub(super) fn lag(host: &Host, reached: &Statuses) -> Option<String> {
     let (node, _) =
         reached.iter().find(|(node, it)| has_more(it.stored) && !gone.contains(node))?;
     Some(format!("node {node} holds an order that node {} lacks", host.id()))
+}
+
+/// Whether a step of a [turn](super::turns) may rest on this node's orders.
+///
+/// A blank node may have forgotten an intent, so it does not count. While the roster changes, the old one
+/// must agree too, since a majority of the new one need not share a node with it.
+pub(super) fn are_confirmed(host: &Host, reached: &Statuses) -> bool {
+    let (own, witness) = (Stored::All(Holdings::of(host)), &host.witness);
+    let holds = |node: &&Node| {
+        let status = reached.get(&node.id).filter(|_| !witness.written_off().contains(&node.id));
+        status.is_some_and(|it| it.stored == own && !it.report.blank)
+    };
+    let agrees =
+        |roster: &Roster| 2 * roster.nodes().iter().filter(holds).count() > roster.nodes().len();
+    let older = witness.roster_at(witness.witnessed(host.fleet_shard).witnesses());
+    agrees(witness.roster()) && older.is_some_and(|it| agrees(&it)) && lag(host, reached).is_none()
 }
 
 /// Why no order can be taken or answered by this survey.

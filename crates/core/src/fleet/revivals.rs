@@ -44,12 +44,12 @@ pub(super) fn check(
     roster_changes::check(host, &listing, reached)
 }
 
-/// The node whose place a rival of this revival has taken, if one has. Two that enter at different nodes at
-/// one moment are both stored.
+/// The node whose place a rival of this revival has taken, if one has. Below level 8, two that enter at
+/// different nodes at one moment are both stored.
 pub(super) fn lost_to_a_rival(host: &Host, order: &Order) -> Option<NodeId> {
     let Order::Revive { nodes, replaces } = order else { return None };
     // The host's own lacks the orders taken in this step.
-    let standing = Standing::of(host.witness.orders().map(|signed| &signed.order));
+    let standing = Standing::of(host.witness.orders());
     let has_lost = |(new, old): &(&Node, &PublicKey)| standing.heir_of(new.id, **old) != Some(new);
     nodes.iter().zip(replaces).find(has_lost).map(|(new, _)| new.id)
 }

@@ -4,7 +4,7 @@
 //! judge that, since it replays its orders. Newcomers are not heard until they are admitted, so here
 //! they count as up, and shards keep their old witnesses until a survey has reached most of the new.
 
-use super::{Statuses, holdings, older_rosters, vouching};
+use super::{Statuses, holdings, older_rosters, turns, vouching};
 use crate::host::{Caller, Host, Origin, Pending};
 use quorate_planted::planted;
 use quorate_protocol::fleet::{
@@ -29,7 +29,8 @@ pub(crate) fn awaits_survey(caller: &Caller, request: &Request) -> bool {
 pub(super) fn pass_on(host: &mut Host, pending: Pending, reached: &Statuses) {
     let Request::Order(signed) = &*pending.request else { unreachable!("it awaited a survey") };
     // This node may have missed the revival that shut out one of its keys.
-    let lag = holdings::lag(host, reached).map(|reason| Unknown::Disconnected { reason }.into());
+    let lag = holdings::lag(host, reached).or_else(|| turns::hindrance(host));
+    let lag = lag.map(|reason| Unknown::Disconnected { reason }.into());
     if let Some(failure) = check(host, &signed.order, reached).err().or(lag) {
         return host.reply(pending.caller, Err(failure));
     }

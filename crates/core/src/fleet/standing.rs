@@ -5,10 +5,11 @@
 //! order. All that the order changes is which key and address the transport takes for it.
 
 use super::holdings::Holdings;
+use super::turns::Turn;
 use super::vouching;
 use crate::host::Host;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::fleet::{Node, Order};
+use quorate_protocol::fleet::{Node, Order, SignedOrder};
 use quorate_protocol::{Millis, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,15 +27,19 @@ pub(crate) struct Standing {
     pub drained: BTreeSet<NodeId>,
     /// This node is drained, or readers do not yet trust its receipts.
     pub must_not_lead: bool,
+    /// The nodes have begun to agree on a write-off or a revival, and must finish that.
+    pub(super) is_turn_under_way: bool,
     /// All the detached orders, and the batch of the witness's store with which they are on disk.
     pub(super) holdings: Option<(Holdings, u64)>,
 }
 
 impl Standing {
     /// The result does not depend on the order of `orders`.
-    pub fn of<'a>(orders: impl Iterator<Item = &'a Order>) -> Self {
-        let mut it = Self::default();
-        for order in orders {
+    pub fn of<'a>(orders: impl Iterator<Item = &'a SignedOrder>) -> Self {
+        let orders = Vec::from_iter(orders);
+        let is_turn_under_way = Turn::of(orders.iter().copied()).is_under_way();
+        let mut it = Self { is_turn_under_way, ..Self::default() };
+        for SignedOrder { order, .. } in orders {
             match order {
                 Order::Revive { nodes, replaces } => {
                     it.revivals += 1;

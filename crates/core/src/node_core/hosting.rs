@@ -84,7 +84,7 @@ impl Core {
         if self.host.witness.written_off().contains(&self.host.id()) {
             return Err(Stop::WrittenOff);
         }
-        self.host.standing = Standing::of(self.host.witness.orders().map(|it| &it.order));
+        self.host.standing = Standing::of(self.host.witness.orders());
         standing::update(&mut self.host);
         self.shards.values_mut().for_each(|shard| shard.handle_write_offs(&self.host.context()));
         for shard in 0..self.host.settings.charter.shards {

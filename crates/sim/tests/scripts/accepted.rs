@@ -2,8 +2,8 @@
 
 use crate::revivals::says;
 use crate::script::Script;
-use quorate_protocol::fleet::Order;
-use quorate_protocol::{Failure, Millis, NodeId};
+use quorate_protocol::fleet::{LEVEL, Level, OLDEST_LEVEL, Order};
+use quorate_protocol::{Failure, Millis, NodeId, Refusal, Reply};
 use quorate_sim::{Scenario, node};
 
 const HOUR_MS: Millis = 3_600_000;
@@ -150,12 +150,14 @@ fn a_revived_node_is_not_removed_before_its_key_is_listed() {
 
 #[test]
 fn of_two_revivals_of_a_node_at_one_moment_only_the_winner_is_accepted() {
-    let races = (0..40).filter(|seed| are_rival_revivals_both_stored(*seed)).count();
-    assert!(races > 0, "no two were judged without each other");
+    let count_races =
+        |level| (0..40).filter(|it| are_rival_revivals_both_stored(level, *it)).count();
+    assert!(count_races(OLDEST_LEVEL) > 0, "no two were judged without each other");
+    assert_eq!(count_races(LEVEL), 0, "a turn had two winners");
 }
 
-fn are_rival_revivals_both_stored(seed: u64) -> bool {
-    let mut script = Script::seeded(Scenario::calm(7, 3, 1), seed);
+fn are_rival_revivals_both_stored(first_level: Level, seed: u64) -> bool {
+    let mut script = Script::seeded(Scenario { first_level, ..Scenario::calm(7, 3, 1) }, seed);
     script.lose(6);
     let entries = [0, 1 + seed as NodeId % 5];
     let rivals = entries.map(|entry| (entry, script.revival(0, &[6])[0].clone()));
@@ -173,51 +175,85 @@ fn are_rival_revivals_both_stored(seed: u64) -> bool {
     script.world.metrics(0).unwrap().revivals == 2
 }
 
-/// Node 1 stores `late` and is cut off before it has told anyone. It is back once `revival` has been accepted.
-fn accept_beside_a_late_order(script: &mut Script, late: Order, revival: Order) {
+/// Node 1 takes the first `steps` of an order's turn, and is cut off before it has told anyone of the last.
+fn cut_off_in_a_turn(script: &mut Script, order: Order, steps: usize) {
     script.world.sleep(10_000);
     script.world.machine(1).slow_link_ms = 5;
-    script.world.submit(1, u64::MAX / 2, script.sign_order(late));
+    script.world.submit(1, u64::MAX / 2, script.sign_order(order));
     let is_stored = (0..20_000).any(|_| {
         script.world.sleep(1);
-        script.world.core(1).unwrap().witness().orders().count() > 0
+        script.world.core(1).unwrap().witness().orders().count() == steps
     });
     assert!(is_stored);
     script.world.isolate(&[1]);
     script.world.drop_frames();
-    script.world.sleep(20_000);
-    assert!(script.world.advance(0).iter().all(|(_, answer)| answer.is_err()));
-    script.order(0, revival).unwrap();
-    script.world.cuts.clear();
-    script.world.sleep(20_000);
 }
 
-/// The order that lists the new key would settle it.
+/// Node 1 has begun `late`, and is back once `revival` has been answered.
+fn revive_beside_a_late_order(
+    script: &mut Script,
+    (late, steps): (Order, usize),
+    revival: Order,
+) -> Result<Reply, Refusal> {
+    cut_off_in_a_turn(script, late, steps);
+    script.world.sleep(20_000);
+    assert!(script.world.advance(0).iter().all(|(_, answer)| answer.is_err()));
+    let answer = script.order(0, revival);
+    script.world.cuts.clear();
+    script.world.sleep(20_000);
+    answer
+}
+
+/// By its third step the late order is in force on node 1, so the other must be refused.
 #[test]
-#[should_panic(expected = "open bug E33: ")]
 fn an_accepted_revival_is_not_replaced_by_one_that_was_never_answered() {
-    for accepted in 0..2 {
-        let mut script = Script::new(Scenario::calm(7, 3, 1));
+    for (later, steps) in (0..2).flat_map(|later| (1..=3).map(move |steps| (later, steps))) {
+        let mut script = seven();
         script.lose(6);
         let orders = [(); 2].map(|()| script.revival(0, &[6])[0].clone());
-        accept_beside_a_late_order(
-            &mut script,
-            orders[1 - accepted].clone(),
-            orders[accepted].clone(),
-        );
-        let Order::Revive { nodes, .. } = &orders[accepted] else { panic!() };
-        assert_eq!(script.fleet(0).network.nodes[6].key, nodes[0].key, "open bug E33: replaced");
+        let late = (orders[1 - later].clone(), steps);
+        let answer = revive_beside_a_late_order(&mut script, late, orders[later].clone());
+        assert_eq!(answer.is_ok(), steps < 3, "{answer:?}");
+        let winner = if answer.is_ok() { later } else { 1 - later };
+        let Order::Revive { nodes, .. } = &orders[winner] else { panic!() };
+        for id in 0..2 {
+            assert_eq!(script.fleet(id).network.nodes[6].key, nodes[0].key);
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug E33: ")]
 fn a_write_off_that_was_never_answered_spares_the_machine_of_a_later_revival() {
-    let mut script = Script::new(Scenario::calm(7, 3, 1));
-    script.lose(6);
-    let [revival, _] = script.revival(0, &[6]);
-    accept_beside_a_late_order(&mut script, Order::WriteOff { nodes: vec![6] }, revival);
-    assert!(script.fleet(0).network.written_off.is_empty(), "open bug E33: written off");
+    for steps in 1..=3 {
+        let mut script = seven();
+        script.lose(6);
+        let [revival, _] = script.revival(0, &[6]);
+        let late = (Order::WriteOff { nodes: vec![6] }, steps);
+        let answer = revive_beside_a_late_order(&mut script, late, revival);
+        assert_eq!(answer.is_ok(), steps < 3, "{answer:?}");
+        for id in 0..2 {
+            assert_eq!(script.fleet(id).network.written_off.is_empty(), answer.is_ok());
+        }
+    }
+}
+
+/// Otherwise it would wait for the next write-off or revival, and could hit its node a year later.
+#[test]
+fn a_turn_is_finished_without_the_node_that_began_it_once_most_nodes_know_its_second_round() {
+    for (steps, written_off) in [(2, vec![]), (3, vec![6])] {
+        let mut script = seven();
+        script.lose(6);
+        cut_off_in_a_turn(&mut script, Order::WriteOff { nodes: vec![6] }, steps);
+        script.world.sleep(20_000);
+        assert_eq!(script.world.core(0).unwrap().written_off(), &written_off.into_iter().collect());
+    }
+}
+
+#[test]
+fn no_client_can_send_an_intent() {
+    let mut script = seven();
+    let intent = Order::WriteOff { nodes: vec![6] }.intent(0, 2).unwrap();
+    says(script.order(0, intent), "only nodes make intents");
 }
 
 #[test]
