@@ -37,6 +37,8 @@ const LAST_MINUTE: Duration = Duration::from_secs(60);
 const NOW_LASTS: Duration = Duration::from_secs(5);
 /// How long a start waits for the reference of a skipped decision.
 const GLANCE: Duration = Duration::from_secs(2);
+/// How often it says that a committee's reads go unanswered.
+const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 /// The committees of one shard that are proved or read again together. A shard that is away has only its own.
 const TASKS_PER_SHARD: usize = 64;
@@ -197,6 +199,7 @@ impl Executor {
                 is_saving: false,
                 census: None,
                 next_census: Instant::now(),
+                next_complaint: Instant::now(),
                 failures: BTreeMap::new(),
                 began: Instant::now(),
             };
@@ -324,6 +327,7 @@ struct Shell<'a, H> {
     /// It is reported once it is saved, so that `executor status` lists whatever a metric counts.
     census: Option<Census>,
     next_census: Instant,
+    next_complaint: Instant,
     /// The last error of each committee that is failing, for the exit code.
     failures: BTreeMap<Name, Error>,
     began: Instant,
@@ -500,6 +504,11 @@ impl<'a, H: Host> Shell<'a, H> {
         let kind = if is_unanswered(&why) { Trouble::Unanswered } else { Trouble::Failed };
         let trouble =
             if why.is::<Unpinned>() { Trouble::Unpinned } else { kind(format!("{why:#}")) };
+        // The feed's reader may have nothing to say, as when only the attestations fail.
+        if is_unanswered(&why) && !self.rules.once && Instant::now() >= self.next_complaint {
+            self.next_complaint = Instant::now() + COMPLAIN_EVERY;
+            self.host.note(&format!("the approvals of {committee} wait: {why:#}"));
+        }
         self.failures.insert(committee, why);
         trouble
     }

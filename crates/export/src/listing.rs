@@ -6,7 +6,9 @@ use quorate_client::Client;
 use quorate_crypto::Hash;
 use quorate_protocol::listing::{ListedPage, Listing, ListingScope};
 use quorate_protocol::reply::Items;
-use quorate_protocol::{Failure, Id, Link, MAX_PAGE, Millis, Name, Reply, Request, Unknown};
+use quorate_protocol::{
+    Failure, Id, Link, MAX_PAGE, Millis, Name, Refusal, Reply, Request, Unknown,
+};
 use std::sync::Arc;
 
 const MOST_STRETCHES: usize = 6;
@@ -31,7 +33,13 @@ async fn listed(
     limit: u32,
 ) -> Result<(Items, Listing), Failure> {
     let scope = ListingScope { after: Some(after), ..scope };
-    match client.call(Request::Listing { scope: scope.into(), limit }).await.answer? {
+    let answer = client.call(Request::Listing { scope: scope.into(), limit }).await.answer;
+    // The request is well formed, so the node does not know this kind of request.
+    if let Err(Failure::Refused(Refusal::Invalid { reason })) = &answer {
+        let why = "nodes before release 0.10.0 sign no list, so upgrade them first";
+        return Err(Refusal::invalid(format!("{why} ({reason})")).into());
+    }
+    match answer? {
         Reply::Listing(page) if page.listing.scope == scope => {
             let ListedPage { items, listing } = *page;
             Ok((items.received_at(quorate_client::now_ms()), listing))

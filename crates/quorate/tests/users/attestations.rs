@@ -135,6 +135,12 @@ fn no_payer_goes_back_to_the_unsigned_read_if_a_node_signs_none() {
     let payers = Payers::new(treasury(ONE_NODE));
     let _relay = serve_relay(&payers.desk, "old.toml", |_| true, as_an_old_node);
     payers.expect("old.toml", UNKNOWN, "upgrade them first");
+    let executor =
+        "executor --committee treasury --state state.db -c old.toml -- sh -c 'cat > paid'";
+    payers.desk.ok(&format!(
+        "{PAYER} {executor} 2> log & timeout 120 sh -c 'until grep -qs \"upgrade them\" log; do sleep 0.1; done'
+         said=$?; kill $!; wait; [ $said = 0 ] && [ ! -e paid ]"
+    ));
 }
 
 /// A receipt that was asked for without `times` fits any quorum's votes. So a relay could put Bob's vote,
