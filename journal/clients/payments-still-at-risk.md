@@ -22,7 +22,7 @@ A second model proposed to keep Bob's later signature beside the final tally, an
 
 ## Limits that the manual states
 
-These were judged by reading, and have no test that is expected to fail.
+These were judged by reading, and have no test that is expected to fail. Release 0.10.0 has since mended [T22](signed-reads.md) and [T23](signed-lists.md).
 
 | | What remains | Why |
 |---|---|---|

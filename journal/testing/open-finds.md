@@ -49,7 +49,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - With any item open, the room that a checkpoint needs is now doubled, which may stall one on a disk with no spare room.
 - A restore of the same backup at other addresses is not seen when proving is closed.
 - If a thief uses up a shared token's rate, a watch whose cursor has expired gives only the alarms of open proposals.
-- [C1, T22, T23, N1 to N3, P28 and Y15](../clients/payments-still-at-risk.md#limits-that-the-manual-states) are unchanged.
+- [C1, N1 to N3, P28 and Y15](../clients/payments-still-at-risk.md#limits-that-the-manual-states) are unchanged.
 
 ## Not tried
 

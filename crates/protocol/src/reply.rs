@@ -136,8 +136,8 @@ pub struct Tally {
     pub rejections: Weight,
     /// The weight that approves it.
     pub threshold: Weight,
-    /// Act only if this is `clear`. Every approval has one, as of this reply, except in a page of the
-    /// feed that may lag.
+    /// Every approval has one, as of this reply, except in a page of the feed that may lag. It is unsigned,
+    /// so pay only on an attestation.
     #[serde(default)]
     pub clearance: Option<Clearance>,
 }

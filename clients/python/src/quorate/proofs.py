@@ -67,7 +67,7 @@ class Certificate(Signable, frozen=True):
         It raises `Invalid` if `live` is another committee's or too old, and if a key that could
         vote is revoked but the receipt does not say who voted. Then fetch the certificate again.
 
-        One epoch does not show who left in a freeze, so pay only after `verify_certificate`.
+        One epoch does not show who left in a freeze, or a later hold, so pay only after `wait`.
         """
         return self._clearance(live, None)
 

@@ -31,7 +31,7 @@ class Tally(Struct, frozen=True):
     rejections: int
     threshold: int
     clearance: Clearance | None = None
-    """Act only if this is `clear`."""
+    """Whether it is held. This is unsigned, so pay only after `Decision.wait`."""
 
 
 class Opened(Struct, frozen=True):
