@@ -6,7 +6,7 @@
 
 use crate::own_disk::Note;
 use crate::private;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use quorate_core::FleetEpoch;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{LEVEL, Level, Node};
@@ -113,9 +113,6 @@ pub struct KnownPeers {
     /// Its number, which 0.8.0 did not note.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rival: Option<NodeId>,
-    /// It has given up the fleet committee's ledger, so [`Self::admitted`] may be of an abandoned time.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub awaits_kept_roster: bool,
     /// The fleet committee's newest epoch that its witness has held.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fleet_epoch: Option<FleetEpoch>,
@@ -138,7 +135,6 @@ impl KnownPeers {
             last_start: 0,
             has_a_rival: false,
             rival: None,
-            awaits_kept_roster: false,
             fleet_epoch: None,
             later: BTreeSet::new(),
         }
@@ -192,12 +188,38 @@ impl KnownPeers {
         )
     }
 
-    /// Forgets its own side's roster after a split. It then waits for the caller, as for any later node.
-    pub fn yield_to_rival(&mut self) {
-        if std::mem::take(&mut self.has_a_rival) {
-            (self.admitted, self.fleet_epoch) = (Admitted::default(), None);
-            self.later = self.rival.take().into_iter().collect();
+    /// Reads the list of another node of this one's fleet.
+    pub fn read_of_a_peer(&self, path: &Path) -> Result<Self> {
+        let other = checked::open::<Self>(&std::fs::read_to_string(path)?)?.value;
+        ensure!(other.network == self.network, "it is of another fleet");
+        ensure!(other.node != self.node, "it is this node's own");
+        ensure!(other.last_start > 0, "node {} had never run when it was copied", other.node);
+        Ok(other)
+    }
+
+    /// Whether it knows of no nodes but these `founders`, and of no other keys or addresses.
+    pub fn knows_only(&self, founders: &PeerList) -> bool {
+        let Admitted { peers, next_node, .. } = &self.admitted;
+        let is_unchanged = peers == founders && *next_node as usize == founders.0.len();
+        // After a split, the later nodes are those of the side that is kept.
+        (self.admitted.is_founding() || is_unchanged) && (self.later.is_empty() || self.has_a_rival)
+    }
+
+    /// Forgets who was in the fleet in a timeline that is given up, and takes the word of a `kept` node.
+    /// Without one it goes by the charter, and after a split it waits for the caller.
+    pub fn leave_timeline(&mut self, kept: Option<Self>) {
+        match kept {
+            Some(Self { admitted, later, fleet_epoch, .. }) => {
+                (self.admitted, self.later, self.fleet_epoch) = (admitted, later, fleet_epoch);
+            }
+            None => {
+                self.admitted = Admitted::default();
+                self.later = self.rival.into_iter().collect();
+                self.fleet_epoch.take_if(|_| self.has_a_rival);
+            }
         }
+        self.removed = self.admitted.is_out(self.node);
+        (self.has_a_rival, self.rival) = (false, None);
     }
 
     /// Says whether it was saved.
@@ -221,18 +243,6 @@ impl KnownPeers {
         self.removed |= news.is_out(self.node);
         self.later.retain(|id| *id >= news.next_node);
         std::mem::replace(&mut self.admitted, news) != self.admitted
-    }
-
-    /// Takes the roster of the timeline that was kept, though it may be older. Of the nodes that are out,
-    /// only its `members` come back.
-    ///
-    /// The core must have caught up with that roster. Until then nothing tells a removal of the abandoned
-    /// time from an earlier one, whose key may be a thief's.
-    pub fn take_kept_roster(&mut self, news: Admitted, members: &BTreeSet<NodeId>) {
-        let is_kept = |it: &&Peer| members.contains(&it.id) || !self.admitted.is_out(it.id);
-        let peers = PeerList(news.peers.0.iter().filter(is_kept).cloned().collect());
-        self.admitted = Admitted { peers, ..news };
-        (self.removed, self.awaits_kept_roster) = (self.admitted.is_out(self.node), false);
     }
 
     /// Notes that these nodes have joined, unless it has learnt their roster meanwhile.
@@ -357,7 +367,7 @@ fn a_node_waits_for_later_ones_only_until_it_knows_their_roster() {
 }
 
 #[test]
-fn a_kept_roster_brings_back_only_its_members_and_outranks_abandoned_revivals() {
+fn a_kept_roster_takes_the_place_of_abandoned_removals_and_revivals() {
     let peer = |(id, seed): &(NodeId, u8)| {
         let key = quorate_crypto::SecretKey::from_seed([*seed; 32]).public_key();
         Peer { id: *id, key, address: "".into() }
@@ -369,7 +379,9 @@ fn a_kept_roster_brings_back_only_its_members_and_outranks_abandoned_revivals() 
     let mut known = KnownPeers::none(Hash::ZERO, 2);
     known.learn(admitted(5, 1, &[(0, 0), (1, 9)]));
     assert!(known.removed);
-    known.take_kept_roster(admitted(1, 0, &[(0, 0), (1, 1), (2, 2), (3, 3)]), &[0, 1, 2].into());
+    let mut kept = KnownPeers::none(Hash::ZERO, 0);
+    kept.learn(admitted(1, 0, &[(0, 0), (1, 1), (2, 2)]));
+    known.leave_timeline(Some(kept));
     assert_eq!(known.admitted, admitted(1, 0, &[(0, 0), (1, 1), (2, 2)]));
     assert!(!known.removed);
     known.learn(admitted(2, 0, &[(1, 1), (2, 2)]));

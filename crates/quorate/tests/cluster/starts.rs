@@ -1,6 +1,7 @@
 //! Nodes that must not be believed: copies, earlier starts, and founders that begin again.
 
 use crate::harness::{BINARY, Committee, Network, run, until};
+use quorate_cluster::LocalCluster;
 use quorate_protocol::NodeId;
 use std::fs::{self, File};
 use std::process::{Child, Command};
@@ -166,6 +167,9 @@ fn empty_disks_beside_the_foundings_own_lists_of_peers_do_not_found_the_fleet_ag
 }
 
 /// The founders have stopped. Also returns the committees of the later nodes' side, and those of theirs.
+///
+/// The stop is past the bounds. Founders that began again by mistake and founders that went back on purpose
+/// have these same files, and hear the same call. The tests that go on from here keep one side or the other.
 fn after_a_split() -> (Network, [Vec<Committee>; 2]) {
     let network = Network::up(3, 3);
     let later = network.cluster.grow(4).unwrap();
@@ -212,28 +216,45 @@ fn founders_can_also_end_a_split_by_losing_all_they_knew() {
     network.check_epochs(&committees);
 }
 
-/// Starts four nodes, after `yielding` have given up a timeline that had removed node 3.
-fn after_an_abandoned_removal(yielding: &[u32]) -> Network {
-    let network = Network::up(4, 3);
-    let sh = |script| run("sh", &["-ec", script], network.dir.path());
+/// Four stopped nodes, of which `yielding` are of a timeline in which `change` has left so many nodes.
+fn after_an_abandoned(change: impl Fn(&Network), count: usize, yielding: &[u32]) -> Network {
+    let mut network = Network::up(4, 3);
+    let home = network.dir.path().to_owned();
+    let sh = |script: &str| run("sh", &["-ec", script], &home);
     network.kill(0..4);
-    sh("mkdir first; cp -a nodes cluster.toml first");
+    sh("mkdir first; cp -a nodes cluster.toml contacts.json first");
     network.heal();
-    network.quorate("fleet remove 3 --key fleet/operator.key --yes");
+    change(&network);
     for id in 0..3 {
-        until("it is shut out", || count_admitted(&network, id) == 3);
+        until("it has the new roster", || count_admitted(&network, id) == count);
     }
-    network.kill(0..4);
+    network.kill(network.cluster.ids());
     sh("mv nodes abandoned; rm -rf home; mv first/* .");
+    network.cluster = LocalCluster::open(BINARY.as_ref(), &home).unwrap();
     network.heal();
     network.kill(0..4);
-    for id in yielding {
-        let script = format!("rm -r nodes/{id}; mv abandoned/{id} nodes");
-        run("sh", &["-ec", &script], network.dir.path());
-        network.quorate(&format!("node --config nodes/{id}/node.toml --give-up-timeline"));
-    }
-    network.cluster.start_all().unwrap();
+    yielding.iter().for_each(|id| drop(sh(&format!("rm -r nodes/{id}; mv abandoned/{id} nodes"))));
     network
+}
+
+fn after_an_abandoned_removal(yielding: &[u32]) -> Network {
+    let remove = |it: &Network| drop(it.quorate("fleet remove 3 --key fleet/operator.key --yes"));
+    after_an_abandoned(remove, 3, yielding)
+}
+
+impl Network {
+    /// Node 3 is of the timeline that is kept.
+    fn give_up_and_await_health(&self, yielding: &[u32]) {
+        for id in yielding {
+            self.quorate(&format!(
+                "node --config nodes/{id}/node.toml --give-up-timeline --roster-from nodes/3/node.peers.json"
+            ));
+            // A list leaves out what the charter says.
+            assert_eq!(count_admitted(self, *id), 0);
+        }
+        self.cluster.start_all().unwrap();
+        until("all are ready", || self.quorate("fleet status").starts_with("healthy"));
+    }
 }
 
 fn count_admitted(network: &Network, id: u32) -> usize {
@@ -245,36 +266,48 @@ fn count_admitted(network: &Network, id: u32) -> usize {
 #[test]
 fn a_node_that_gives_up_its_timeline_forgets_the_removals_in_it() {
     for yielding in [&[0][..], &[0, 1]] {
-        let network = after_an_abandoned_removal(yielding);
-        for id in yielding {
-            // A list leaves out what the charter says.
-            until("it has the founders' roster again", || count_admitted(&network, *id) == 0);
-        }
-        until("all are ready", || network.quorate("fleet status").starts_with("healthy"));
+        after_an_abandoned_removal(yielding).give_up_and_await_health(yielding);
     }
 }
 
 #[test]
-fn a_timeline_that_is_only_on_a_removed_node_can_be_kept_as_the_command_advises() {
-    let network = after_an_abandoned_removal(&[0, 1, 2]);
-    network.kill(0..3);
-    for id in 0..3 {
-        fs::remove_file(network.data_dir(id).with_file_name("node.peers.json")).unwrap();
-        network.accept_empty(id);
-    }
-    network.heal();
+fn so_it_does_if_the_kept_timeline_is_only_on_a_removed_node() {
+    after_an_abandoned_removal(&[0, 1, 2]).give_up_and_await_health(&[0, 1, 2]);
 }
 
 /// Nodes 1 to 3 hold the fleet committee's shard.
 #[test]
-#[should_panic(expected = "open bug M102: ")]
 fn so_it_does_if_only_a_removed_node_has_the_kept_log_of_the_fleet_committee() {
-    let network = after_an_abandoned_removal(&[1, 2]);
-    until("all are ready", || {
-        let refusals = network.metric(1, "quorate_peer_refusals_total");
-        assert!(refusals < Some(20.0), "open bug M102: it still refuses node 3");
-        network.quorate("fleet status").starts_with("healthy")
-    });
+    after_an_abandoned_removal(&[1, 2]).give_up_and_await_health(&[1, 2]);
+}
+
+#[test]
+fn it_also_forgets_the_nodes_that_joined_in_that_timeline() {
+    let grow = |it: &Network| drop(it.cluster.grow(2).unwrap());
+    after_an_abandoned(grow, 6, &[0, 1]).give_up_and_await_health(&[0, 1]);
+}
+
+#[test]
+fn it_gives_up_nothing_until_it_has_a_sound_list_of_another_node() {
+    let network = after_an_abandoned_removal(&[0]);
+    let home = network.dir.path();
+    let own = fs::read(home.join("nodes/0/node.peers.json")).unwrap();
+    fs::write(home.join("cut.json"), &own[..own.len() / 2]).unwrap();
+    for (options, said) in [
+        ("", "add `--roster-from"),
+        ("--roster-from nodes/0/node.peers.json", "this node's own"),
+        ("--roster-from cut.json", "cannot take the roster from cut.json"),
+        ("--roster-from missing.json", "cannot take the roster from missing.json"),
+    ] {
+        let command = format!("node --config nodes/0/node.toml --give-up-timeline {options}");
+        let output =
+            Command::new(BINARY).args(command.split_whitespace()).current_dir(home).output();
+        let output = output.unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains(said), "{options}: {stderr}");
+    }
+    assert_eq!(fs::read(home.join("nodes/0/node.peers.json")).unwrap(), own);
+    assert!(!run("ls", &["nodes/0/data"], home).contains("aside"));
 }
 
 #[test]
