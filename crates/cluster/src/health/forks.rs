@@ -19,7 +19,7 @@ pub struct Fork {
 }
 
 /// One side of a [`Fork`].
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct Timeline {
     /// The nodes that hold it.
     pub nodes: Vec<NodeId>,
@@ -27,6 +27,8 @@ pub struct Timeline {
     pub epochs: Vec<BranchEpoch>,
     /// The shards of which none of its nodes has a replica. To keep it loses their decisions since the fork.
     pub lacks: Vec<ShardId>,
+    /// The same, where a node that is silent or unplaced may yet turn out to have one.
+    pub may_lack: Vec<ShardId>,
 }
 
 impl Fork {
@@ -45,9 +47,13 @@ impl Fork {
                 continue;
             }
             let hosts = reports.iter().filter(|it| it.replicas.iter().any(|it| it.shard == shard));
+            let is_unplaced = |node: &NodeId| branches.iter().all(|(by, _)| by != node);
+            let unplaced = Vec::from_iter(reports.iter().map(|it| it.node).filter(is_unplaced));
+            let is_complete = silent.is_empty() && unplaced.is_empty();
             for timeline in &mut timelines {
                 if !hosts.clone().any(|it| timeline.nodes.contains(&it.node)) {
-                    timeline.lacks.push(shard);
+                    if is_complete { &mut timeline.lacks } else { &mut timeline.may_lack }
+                        .push(shard);
                 }
             }
             let nodes = |it: &[Timeline]| Vec::from_iter(it.iter().map(|it| it.nodes.clone()));
@@ -58,10 +64,12 @@ impl Fork {
                 for (known, more) in fork.timelines.iter_mut().zip(timelines) {
                     known.epochs.extend(more.epochs);
                     known.lacks.extend(more.lacks);
+                    known.may_lack.extend(more.may_lack);
                 }
+                fork.unplaced.extend(unplaced);
+                fork.unplaced.sort_unstable();
+                fork.unplaced.dedup();
             } else {
-                let is_unplaced = |node: &NodeId| branches.iter().all(|(by, _)| by != node);
-                let unplaced = reports.iter().map(|it| it.node).filter(is_unplaced).collect();
                 forks.push(Self {
                     shards: vec![shard],
                     timelines,
@@ -86,7 +94,7 @@ impl Fork {
 fn timelines(branches: &[(NodeId, &Branch)]) -> Option<Vec<Timeline>> {
     let mut timelines = BTreeMap::new();
     for &(node, branch) in branches {
-        let new = || Timeline { nodes: vec![], epochs: branch.epochs.clone(), lacks: vec![] };
+        let new = || Timeline { epochs: branch.epochs.clone(), ..Timeline::default() };
         timelines.entry(branch.timeline).or_insert_with(new).nodes.push(node);
     }
     let held = BTreeMap::from_iter(branches.iter().map(|(_, it)| (it.witnessed, it.timeline)));

@@ -340,6 +340,20 @@ fn a_timeline_without_a_replica_is_marked() {
 }
 
 #[test]
+fn no_timeline_is_said_to_lack_a_replica_while_a_node_may_yet_show_one() {
+    let unplaced: fn(&mut FleetView) = |it| it.reports[0].branches.clear();
+    let silent = |it: &mut FleetView| it.down = vec![it.reports.remove(0).node];
+    for leave_out in [unplaced, silent] {
+        let health = health_after(|fleet| {
+            fork(fleet);
+            leave_out(fleet);
+        });
+        let other = &health.forks[0].timelines[1];
+        assert_eq!((&other.lacks[..], &other.may_lack[..]), (&[][..], &[0][..]));
+    }
+}
+
+#[test]
 fn a_fork_stands_while_its_other_side_is_down_and_ends_once_that_is_given_up() {
     let health = health_after(|fleet| {
         fork(fleet);

@@ -41,7 +41,14 @@ pub fn describe(forks: &[Fork]) -> String {
                 let shards = numbered("shard", &timeline.lacks);
                 _ = writeln!(
                     text,
-                    "      it has no replica of {shards}: to keep it LOSES EVERY DECISION there since the fork, and the runbook says which earlier ones"
+                    "      it has no replica of {shards}: to keep it LOSES EVERY DECISION there since the fork, and may lose the last minute before it"
+                );
+            }
+            if !timeline.may_lack.is_empty() {
+                let shards = numbered("shard", &timeline.may_lack);
+                _ = writeln!(
+                    text,
+                    "      no replica of {shards} has shown it yet: if none does, to keep it LOSES EVERY DECISION there since the fork"
                 );
             }
             let rivals = numbered("node", &fork.rivals_of(timeline));
