@@ -12,17 +12,16 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 | D2 | Keep a hash beside a watch's cursor |
 | M112 | Record a wipe in the ledger. For a rollback, have a founding sign a time to submit by. Holding a fleet that comes back at level 6 could also hold those that 0.8.0 founded |
 | M32, M36 | Refuse the read of a payer of 0.8.0 during a hold. That client could then neither veto nor pardon |
-| E8 | Have `may_have_had_other_directories` also test `has_started`. Every single node and every fleet that upgrades from 0.8.0 all at once would then wait for `--trust-disk`, so we did not |
 | B13 | Rewrite each unlabelled segment after the upgrade |
 | P1 | Have the service keep a hash of each payload. A look by the libraries [was tried and undone](../clients/bugs/p1-a-killed-open-is-made-twice.md#another-machine) |
 | C7 | A subreaper was tried, and broke programs that stop their daemon. The daemon could mirror its keeper's death, or use a namespace of process ids |
 | M32's thief, T1, T14 | A second model accepts the arguments that no fix exists |
 | H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
-| E33, M60, M63, M86, M103, M107 | Each file names a cure or a reason |
+| M60, M63, M86, M103, M107 | Each file names a cure or a reason |
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |
 | K3 | One cure was tried, and failed |
 | W3, P45, E39, J23, J27, U3, T12, M94 | No fix has been tried |
-| All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof. The files of M75, M84 and M60 say why they have no test |
+| All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof. The files of M75 and M60 say why they have no test |
 
 ## Seen, but with no test
 
