@@ -115,7 +115,7 @@ async def _run_errand(stage: Stage, client: str, plot: str, bar: str) -> None:
         (file := folder / "cluster.toml").write_text(proxied)
         if client == "cli":
             rest = ("--cluster", file, "--yes", "--json", "--timeout", f"{TIMEOUT_S}s")
-            command = quorate("decision", "open", name, PAYLOAD, *opener, *rest)
+            command = quorate("decision", "open", "--no-reference", name, PAYLOAD, *opener, *rest)
         else:
             script = (sys.executable, "-P", PYTHON_CLIENT)
             command = cluster.run(*script, file, name, opener[1], PAYLOAD, TIMEOUT_S)

@@ -38,7 +38,7 @@ def fill(client):
     if len(client.committees().epochs) < COMMITTEES:
         succeeded(client.batch(client.sign_genesis(name, CONFIG, KEYS.values()) for name in names))
         for name in names:
-            client.committee(name).open(b"awaits carol", ALICE)
+            client.committee(name).open(b"awaits carol", ALICE, no_reference=True)
     long = client.found("long", CONFIG, KEYS.values())
     while (epoch := long.refresh()).number < EPOCHS:
         try:
@@ -67,13 +67,13 @@ def main(client):
     chain = long.chain()
 
     def decide():
-        decision = long.open(b"one", ALICE)
+        decision = long.open(b"one", ALICE, no_reference=True)
         decision.approve(ALICE)
         decision.approve(BOB)
         decision.wait()
 
     def decide_in_bulk():
-        decisions = succeeded(long.open_many([b"many"] * DECISIONS, ALICE))
+        decisions = succeeded(long.open_many([b"many"] * DECISIONS, ALICE, no_reference=True))
         votes = (each.sign_vote("approve", key) for each in decisions for key in (ALICE, BOB))
         succeeded(client.batch(votes))
 

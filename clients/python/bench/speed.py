@@ -27,11 +27,11 @@ def main(client: Client, seats: int, threshold: int, size: int, count: int) -> N
     committee = client.found("c" + secrets.token_hex(8), config, keys)
 
     with timed("opens in turn", IN_TURN):
-        few = [committee.open(payload, keys[0]) for _ in range(IN_TURN)]
+        few = [committee.open(payload, keys[0], no_reference=True) for _ in range(IN_TURN)]
     with timed("votes in turn", IN_TURN):
         assert all(it.approve(keys[-1]).approvals == 1 for it in few)
     with timed("opens in bulk", count - IN_TURN):
-        rest = committee.open_many([payload] * (count - IN_TURN), keys[0])
+        rest = committee.open_many([payload] * (count - IN_TURN), keys[0], no_reference=True)
 
     offered = {}
     with timed("inbox", count):

@@ -31,7 +31,7 @@ from quorate import (
 def open_briefly(committee, key, seconds=3):
     """On a starved machine an open can take longer than its life, and is then rightly refused."""
     try:
-        return committee.open(b"pay", key, life=timedelta(seconds=seconds))
+        return committee.open(b"pay", key, life=timedelta(seconds=seconds), no_reference=True)
     except Refused as refusal:
         if refusal.code != "too_late" or seconds > 12:
             raise
@@ -39,7 +39,7 @@ def open_briefly(committee, key, seconds=3):
 
 
 def test_a_decision_ends_in_each_way(committee, alice, bob, carol):
-    approved, rejected, withdrawn = (committee.open(b"pay", alice) for _ in range(3))
+    approved, rejected, withdrawn = (committee.open(b"pay", alice, no_reference=True) for _ in range(3))
     expired = open_briefly(committee, bob)
     with pytest.raises(StillOpen):
         approved.wait(0.05)
@@ -82,7 +82,7 @@ def test_a_takeover_is_vetoed_and_guardians_recover(client, name, config, alice,
 
 
 def test_a_decision_is_judged_by_the_epoch_that_it_captured(client, committee, rotate, alice, bob):
-    id = committee.open(b"before", alice).id
+    id = committee.open(b"before", alice, no_reference=True).id
     dana = PrivateKey.generate("p256")
     rotation = rotate(dana, remove=["bob"], add=[Member.voter("dana", dana.public_key)])
     rotate()
@@ -111,21 +111,21 @@ def test_a_rival_rotation_makes_others_stale(committee, rotate, alice, bob):
 
 def test_a_short_longest_life_shortens_the_default(committee, rotate, alice):
     rotate(max_life=timedelta(minutes=10))
-    view = committee.open(b"soon", alice).status()
+    view = committee.open(b"soon", alice, no_reference=True).status()
     assert view.deadline_ms - view.opened_ms <= 600_000
 
 
 def test_a_request_is_void_after_submit_within(cluster, committee, alice):
     late = Client(cluster, submit_within=timedelta(minutes=-1))
     with late, pytest.raises(Refused, match="too_late"):
-        late.committee(committee.name).open(b"slow", alice)
+        late.committee(committee.name).open(b"slow", alice, no_reference=True)
 
 
 def test_what_is_missing_or_pinned_otherwise_is_an_error(client, committee, alice):
     with pytest.raises(NotFound):
         client.committee("nobody")
     # Only the terms show that an id is of no lost generation.
-    sent = committee.open(b"pay", alice)
+    sent = committee.open(b"pay", alice, no_reference=True)
     unsent = replace(sent, request=structs.replace(sent.request, payload_hex="00"))
     with pytest.raises(NotFound):
         unsent.status()
@@ -136,7 +136,7 @@ def test_what_is_missing_or_pinned_otherwise_is_an_error(client, committee, alic
 
 
 def test_batches_and_lists_span_pages(client, committee, alice, bob, carol):
-    decisions = committee.open_many((b"%d" % n for n in range(1100)), alice)
+    decisions = committee.open_many((b"%d" % n for n in range(1100)), alice, no_reference=True)
     ids = sorted(decision.id for decision in decisions)
     assert sorted(view.id for view in committee.pending().decisions) == ids
     assert sorted(view.id for view in client.inbox(carol.public_key).decisions) == ids
@@ -150,10 +150,10 @@ def test_batches_and_lists_span_pages(client, committee, alice, bob, carol):
 
 
 def test_the_largest_payloads_are_split_over_batches(committee, alice):
-    decisions = committee.open_many([bytes(131_072)] * 20, alice)
+    decisions = committee.open_many([bytes(131_072)] * 20, alice, no_reference=True)
     assert committee.decision(decisions[-1].id).payload == bytes(131_072)
     with pytest.raises(Invalid):
-        committee.open(bytes(131_073), alice)
+        committee.open(bytes(131_073), alice, no_reference=True)
 
 
 def test_committees_and_chains_span_pages(
@@ -184,7 +184,7 @@ def test_committees_and_chains_span_pages(
 def test_a_watch_resumes_on_another_node(cluster, client, committee, rotate, alice, bob):
     watch = client.watch(client.inbox(bob.public_key).position)
     assert watch.poll(0.05) is None
-    ids = [committee.open(b"%d" % n, alice).id for n in range(3)]
+    ids = [committee.open(b"%d" % n, alice, no_reference=True).id for n in range(3)]
     assert watch.poll(30).item.id == ids[0]
     saved = quorate.to_json(watch.position)
 
@@ -199,7 +199,7 @@ def test_a_watch_resumes_on_another_node(cluster, client, committee, rotate, ali
 
 def test_a_position_that_is_damaged_or_of_another_network_is_refused(client, committee, alice):
     watch = committee.watch()
-    committee.open(b"pay", alice)
+    committee.open(b"pay", alice, no_reference=True)
     assert watch.poll(30)
     saved = quorate.to_json(watch.position)
     assert quorate.from_json(saved, Position) == watch.position
@@ -217,7 +217,7 @@ def test_no_new_epoch_holds_a_number_that_json_readers_round(
     def living(ms):
         return config.changed(max_life=timedelta(milliseconds=ms))
 
-    client.found(f"{committee.name}-a", living(2**53 - 1), [alice, bob, carol]).open(b"", alice)
+    client.found(f"{committee.name}-a", living(2**53 - 1), [alice, bob, carol]).open(b"", alice, no_reference=True)
     with pytest.raises(Invalid, match="max_life_ms is over"):
         client.found(f"{committee.name}-b", living(2**53), [alice, bob, carol])
     with pytest.raises(Invalid, match="max_life_ms is over"):
@@ -230,7 +230,7 @@ def test_failover(fault, cluster, cli, committee, alice, bob):
     with Client(cluster, via=node["id"], timeout=30) as client:
         committee = client.committee(committee.name, genesis=committee.genesis)
         watch = committee.watch()
-        decision = committee.open(b"before", alice)
+        decision = committee.open(b"before", alice, no_reference=True)
         assert next(watch).item.outcome == "open"
         os.kill(node["pid"], fault)
         try:
@@ -273,7 +273,7 @@ def test_tls_and_token(tmp_path, config, alice, bob, carol):
         cli("cluster", "up", "--dir", "net/machines/127.0.0.1")
         assert read().epoch.number == 1
         with Client(cli.cluster, timeout=30) as client:
-            large = client.found("vault", config, [alice, bob, carol]).open(bytes(100_000), alice)
+            large = client.found("vault", config, [alice, bob, carol]).open(bytes(100_000), alice, no_reference=True)
             assert next(filter(None, client.follow_inbox([bob.public_key])))[0].id == large.id
         with pytest.raises(Refused, match="unauthenticated"):
             read(token_file=tmp_path / "other/client.token")

@@ -14,7 +14,7 @@ from quorate import Client, Config, Invalid, Member, Refused, Unknown, shard_of
 def test_a_signer_holds_back_what_a_departed_key_opened_until_it_returns(
     client, committee, rotate, alice, bob, carol
 ):
-    opened = committee.open(b"pay", bob)
+    opened = committee.open(b"pay", bob, no_reference=True)
     rotate(remove=["bob"])
     with closing(client.follow_inbox([carol.public_key], pinned=[committee])) as batches:
         offers = (it for batch in batches for it in batch if it.id == opened.id)

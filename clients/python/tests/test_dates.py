@@ -25,7 +25,7 @@ def test_slow_clocks_hide_no_decision_and_no_loss(fleet, monkeypatch):  # noqa: 
         fleet("committee", "found", "treasury", "alice.pub", "--threshold", 1, *signed)
         fleet("fleet", "backup", "--out", "backup")
         since_ms = now_ms()
-        fleet("decision", "open", "treasury", "pay", *signed)
+        fleet("decision", "open", "--no-reference", "treasury", "pay", *signed)
         with Client(fleet.cluster) as client:
             (view,) = client.committee("treasury").history(since_ms=since_ms)
         assert view.opened_ms < since_ms - 3_000_000

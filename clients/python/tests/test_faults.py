@@ -17,7 +17,7 @@ def test_one_connection_serves_many_requests(proxy, proxied):
 
 def test_a_write_whose_answers_are_lost_runs_once(proxy, proxied, committee, alice):
     script(proxy, "/decisions", None, BUSY, {"nonsense": 1}, honest)
-    decision = proxied.open(b"once", alice)
+    decision = proxied.open(b"once", alice, no_reference=True)
     assert [view.id for view in committee.history()] == [decision.id]
 
 
@@ -26,7 +26,7 @@ def test_unknown_carries_the_request_and_outranks_a_later_lockout(
 ):
     script(proxy, "/decisions", None, LOCKED_OUT)
     with hurried(proxy), pytest.raises(Unknown) as unknown:
-        proxied.open(b"once", alice)
+        proxied.open(b"once", alice, no_reference=True)
     request = unknown.value.request
     assert client.submit(request).tally.outcome == "open"
     assert [view.id for view in committee.history()] == [request.body.id]
@@ -47,7 +47,7 @@ def test_a_batch_resends_only_what_is_unknown(proxy, proxied, alice):
         return [*answers[:-2], BUSY, BUSY]
 
     script(proxy, "/batch", two_are_busy, two_are_busy, LOCKED_OUT)
-    first, second, *rest = proxied.open_many([b"1", b"2", b"3", b"4"], alice)
+    first, second, *rest = proxied.open_many([b"1", b"2", b"3", b"4"], alice, no_reference=True)
     assert sizes == [4, 2]
     assert isinstance(first, Decision) and isinstance(second, Decision)
     assert [it.request.body.payload for it in rest if isinstance(it, Unknown)] == [b"3", b"4"]
@@ -69,7 +69,7 @@ def test_a_server_cannot_swap_what_is_voted_on(proxy, proxied, committee, config
     def fetch(path):
         return proxy.node.request("GET", f"/v1/committees/{committee.name}/{path}").json()
 
-    shown, meant = (committee.open(payload, alice) for payload in (b"shown", b"meant"))
+    shown, meant = (committee.open(payload, alice, no_reference=True) for payload in (b"shown", b"meant"))
     script(proxy, "/certificate", fetch(f"decisions/{shown.id}/certificate"))
     with pytest.raises(Invalid, match="another decision"):
         proxied.decision(meant.id)
@@ -86,7 +86,7 @@ def test_a_server_cannot_swap_what_is_voted_on(proxy, proxied, committee, config
 def test_a_server_cannot_invent_or_rewind_epochs(proxy, proxied, committee, rotate, alice):
     script(proxy, "/decisions", lambda opened: opened | {"epoch_hash": "1" * 64})
     with pytest.raises(Unknown, match=r"bad_answer.*verified chain"):
-        proxied.open(b"pay", alice)
+        proxied.open(b"pay", alice, no_reference=True)
 
     old = proxy.node.request("GET", f"/v1/committees/{committee.name}").json()
     rotate()
@@ -115,7 +115,7 @@ def test_a_server_cannot_rewrite_what_precedes_a_trusted_epoch(
 
 @pytest.mark.parametrize(("cause", "error"), [("retention", PastRetention), ("loss", Interrupted)])
 def test_a_history_names_its_gaps_and_fails_if_asked_for_more(cause, error, proxy, proxied, alice):
-    decision = proxied.open(b"kept", alice)
+    decision = proxied.open(b"kept", alice, no_reference=True)
     gaps = [
         {"from_ms": 0, "until_ms": 999, "cause": cause},
         {"from_ms": 2000, "until_ms": 2999, "cause": "restart"},
@@ -129,7 +129,7 @@ def test_a_history_names_its_gaps_and_fails_if_asked_for_more(cause, error, prox
 
 def test_a_history_whose_page_has_failed_does_not_seem_to_end(monkeypatch, proxy, proxied, alice):
     monkeypatch.setattr("quorate.lists.PAGE", 1)
-    opened = {proxied.open(payload, alice).id for payload in (b"one", b"two")}
+    opened = {proxied.open(payload, alice, no_reference=True).id for payload in (b"one", b"two")}
     history = proxied.history()
     first = next(history)
     script(proxy, "/history", LOCKED_OUT | {"code": "forbidden"}, honest)
@@ -142,9 +142,9 @@ def test_a_try_that_was_not_admitted_puts_no_refusal_in_doubt(proxy, proxied, al
     frozen = {"error": "refused", "code": "frozen", "message": "frozen", "details": {"epoch": 1}}
     script(proxy, "/decisions", NOT_ADMITTED, frozen)
     with pytest.raises(Refused):
-        proxied.open(b"alone", alice)
+        proxied.open(b"alone", alice, no_reference=True)
     script(proxy, "/batch", [NOT_ADMITTED] * 2, [frozen] * 2)
-    answer, _ = proxied.open_many([b"in a batch"] * 2, alice)
+    answer, _ = proxied.open_many([b"in a batch"] * 2, alice, no_reference=True)
     assert isinstance(answer, Refused)
 
 
@@ -152,7 +152,7 @@ def test_a_caller_hears_not_admitted_only_if_no_try_was(proxy, proxied, alice):
     for first, heard in [(NOT_ADMITTED, "not_admitted"), (None, "busy")]:
         script(proxy, "/batch", first and [first] * 2, [NOT_ADMITTED] * 2)
         with hurried(proxy):
-            answer, _ = proxied.open_many([heard.encode()] * 2, alice)
+            answer, _ = proxied.open_many([heard.encode()] * 2, alice, no_reference=True)
         assert answer.code == heard
 
 

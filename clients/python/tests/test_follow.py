@@ -36,7 +36,7 @@ def collect(feed, count):
 def test_an_inbox_gives_what_waits_and_what_opens_across_a_restart(
     client, committee, alice, bob, restart
 ):
-    waiting = committee.open(b"waiting", alice)
+    waiting = committee.open(b"waiting", alice, no_reference=True)
     batches = client.follow_inbox([bob.public_key], pinned=[committee])
     [decision] = take(batches, 1)
     assert isinstance(decision, Decision) and decision == waiting
@@ -48,7 +48,7 @@ def test_an_inbox_gives_what_waits_and_what_opens_across_a_restart(
     assert isinstance(rotation, Rotation) and rotation.id == proposed.id
     proposed.withdraw(alice)
     restart()
-    committee.open(b"later", alice)
+    committee.open(b"later", alice, no_reference=True)
     assert take(batches, 1)[0].payload == b"later"
     batches.close()
 
@@ -56,9 +56,9 @@ def test_an_inbox_gives_what_waits_and_what_opens_across_a_restart(
 def test_a_signer_sends_no_approval_in_a_freeze_or_for_a_revoked_key(
     client, committee, rotate, alice, bob, carol
 ):
-    theft, backed = committee.open(b"theft", bob), committee.open(b"backed", alice)
+    theft, backed = committee.open(b"theft", bob, no_reference=True), committee.open(b"backed", alice, no_reference=True)
     backed.approve(bob)
-    honest = committee.open(b"honest", alice)
+    honest = committee.open(b"honest", alice, no_reference=True)
     batches = client.follow_inbox([carol.public_key])
     decisions = take(batches, 3)
 
@@ -81,7 +81,7 @@ def test_a_signer_sends_no_approval_in_a_freeze_or_for_a_revoked_key(
 def test_an_approval_that_is_signed_again_is_held_back_like_the_first(
     client, committee, rotate, alice, carol
 ):
-    committee.open(b"pay", alice)
+    committee.open(b"pay", alice, no_reference=True)
     batches = client.follow_inbox([carol.public_key])
     [decision] = take(batches, 1)
     rotate(frozen=True)
@@ -95,7 +95,7 @@ def test_a_feed_resumes_from_a_bookmark_across_a_restart(
     client, committee, alice, carol, rotate, restart
 ):
     def approve(payload):
-        decision = committee.open(payload, alice)
+        decision = committee.open(payload, alice, no_reference=True)
         client.batch([decision.sign_vote("approve", key) for key in (alice, carol)])
 
     approve(b"first")
@@ -120,7 +120,7 @@ def test_a_feed_resumes_from_a_bookmark_across_a_restart(
 
 
 def test_a_feed_of_another_genesis_is_refused(cluster, client, committee, alice, carol, config):
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     client.batch([decision.sign_vote("approve", key) for key in (alice, carol)])
     with Client(cluster) as other:
         rival = other.sign_genesis(committee.name, config.changed(threshold=1), []).epoch
@@ -130,7 +130,7 @@ def test_a_feed_of_another_genesis_is_refused(cluster, client, committee, alice,
 
 
 def pay(committee, payload, *keys):
-    decision = committee.open(payload, keys[0])
+    decision = committee.open(payload, keys[0], no_reference=True)
     committee.client.batch([decision.sign_vote("approve", key) for key in keys])
     return decision
 

@@ -24,7 +24,7 @@ from quorate import (
 
 
 def approve(committee, payload, opener, *others):
-    decision = committee.open(payload, opener)
+    decision = committee.open(payload, opener, no_reference=True)
     committee.client.batch([decision.sign_vote("approve", key) for key in (opener, *others)])
     return decision
 

@@ -30,7 +30,7 @@ class Story:
         founded = cli.json("committee", "found", name, *members, "-k", "bob.key", *as_alice)
         self.committee = committee = client.committee(name, genesis=founded["genesis"])
 
-        opened = cli.json("decision", "open", name, "first", "--approve", *as_alice)
+        opened = cli.json("decision", "open", "--no-reference", name, "first", "--approve", *as_alice)
         self.first = committee.decision(opened["id"])
         assert self.first.payload == b"first"
         assert self.first.approve(bob).outcome == "approved"
@@ -51,7 +51,7 @@ class Story:
         cli("rotation", "approve", name, rotation.id, *as_alice)
         assert rotation.wait(30).outcome == "executed"
 
-        self.second = committee.open(b"second", carol)
+        self.second = committee.open(b"second", carol, no_reference=True)
         self.second.approve(carol)
         cli("decision", "approve", name, self.second.id, *as_dana)
 
@@ -169,7 +169,7 @@ def test_an_export_from_which_an_approval_was_cut(story, cli, name):
 
 
 def test_one_committee_is_verified_in_an_export_of_many(client, cli, committee, alice, bob):
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     for key in (alice, bob):
         decision.approve(key)
     cli("audit", "export", committee.name, "fleet", "--out", "both.jsonl")

@@ -61,4 +61,5 @@ def test_revoking_a_guardian_takes_its_seat(config):
 
 def test_a_routine_departure_in_a_freeze_still_verifies(client, committee, rotate):
     rotate(remove=["bob"], frozen=True, routine=True)
-    assert client.committee(committee.name).chain().links[-1].epoch.config.revoked == ()
+    first, *_, last = client.committee(committee.name).chain().links
+    assert last.epoch.config.revoked == first.epoch.config.revoked

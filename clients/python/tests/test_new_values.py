@@ -13,7 +13,7 @@ COOLING_OFF = {"rotation_delay_ms": 1000, "veto_threshold": 2, "cooling_off_ms":
 def test_a_history_shows_a_new_outcome_and_leaves_out_a_proposal_with_a_new_safeguard(
     proxy, proxied, committee, alice
 ):
-    opened = {committee.open(payload, alice).id for payload in (b"one", b"two")}
+    opened = {committee.open(payload, alice, no_reference=True).id for payload in (b"one", b"two")}
     proposal = committee.propose(committee.epoch.successor(committee.epoch.config), alice)
 
     def newer(page):
@@ -53,7 +53,7 @@ def test_a_list_of_committees_leaves_out_only_the_one_that_is_too_new(proxy, com
 
 def test_a_watch_tells_of_a_new_kind_of_event_and_goes_on(proxy, proxied, committee, alice):
     watch = proxied.watch()
-    first, second = (committee.open(payload, alice).id for payload in (b"one", b"two"))
+    first, second = (committee.open(payload, alice, no_reference=True).id for payload in (b"one", b"two"))
 
     def newer(page):
         for event in page["events"]:
@@ -68,7 +68,7 @@ def test_a_watch_tells_of_a_new_kind_of_event_and_goes_on(proxy, proxied, commit
 
 def test_an_inbox_passes_over_what_it_cannot_show_in_full(proxy, client, committee, alice, bob):
     def notice(payload):
-        certificate = committee.certificate(committee.open(payload, alice).id)
+        certificate = committee.certificate(committee.open(payload, alice, no_reference=True).id)
         fields = {"open": certificate.open, "epoch": 1, "epoch_hash": committee.epoch.hash}
         return {"decision": json.loads(to_json(fields))}
 
@@ -84,7 +84,7 @@ def test_an_inbox_passes_over_what_it_cannot_show_in_full(proxy, client, committ
 def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice, outcome, gap):
     with proxy.client.feed(pinned="any", committee=committee.name, from_now=True) as feed:
         start = next(feed)
-    decisions = [committee.open(payload, alice) for payload in (b"a", b"b", b"c")]
+    decisions = [committee.open(payload, alice, no_reference=True) for payload in (b"a", b"b", b"c")]
     for decision in decisions:
         decision.withdraw(alice)
 
@@ -117,4 +117,4 @@ def test_a_new_refusal_is_a_refusal(proxy, proxied, alice):
     refusal = {"error": "refused", "code": "embargo", "message": "no", "details": {}, "hint": 1}
     script(proxy, "/decisions", refusal)
     with pytest.raises(Refused, match="embargo"):
-        proxied.open(b"pay", alice)
+        proxied.open(b"pay", alice, no_reference=True)

@@ -14,7 +14,7 @@ OUTLASTS_A_PERMIT_S = 1.1
 
 @pytest.fixture
 def approved(committee, alice, carol):
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     decision.approve(alice)
     decision.approve(carol)
     return decision
@@ -99,7 +99,7 @@ def test_a_feed_keeps_no_cleared_page_across_a_warning(proxy, proxied, approved,
 def test_an_approval_is_not_sent_after_a_late_look(
     client, proxy, proxied, committee, alice, bob, overtaken
 ):
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     vote = from_inbox(client, proxied, decision, bob).sign_vote("approve", bob)
     script(proxy, committee.name, overtaken, honest)
     with pytest.raises(Refused, match="FROZEN"):
@@ -110,7 +110,7 @@ def test_an_approval_is_not_sent_after_a_late_look(
 def test_an_approval_is_not_sent_again_after_a_freeze(
     client, proxy, proxied, committee, alice, bob, overtaken, monkeypatch
 ):
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     vote = from_inbox(client, proxied, decision, bob).sign_vote("approve", bob)
     nodes, leaves = proxy.client.transport._nodes, [overtaken]
     monkeypatch.setattr(nodes, "leave", lambda node: leaves and leaves.pop()(None))
@@ -128,7 +128,7 @@ def test_silent_and_slow_committees_keep_no_other_approval_of_a_batch_back(clien
     names = [f"{kind}-{nth}-{key.public_key[-12:]}" for nth, kind in enumerate(kinds)]
     committees = [proxy.client.found(name, config, [key]) for name in names]
     for committee in committees:
-        committee.open(b"pay", key)
+        committee.open(b"pay", key, no_reference=True)
     items = {}
     with closing(client.follow_inbox([key.public_key], pinned=committees)) as batches:
         while len(items) < len(names):
@@ -148,7 +148,7 @@ def test_silent_and_slow_committees_keep_no_other_approval_of_a_batch_back(clien
 def test_a_decision_that_is_fetched_on_purpose_is_not_held_back(
     client, committee, alice, carol, rotate
 ):
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     vote = from_inbox(client, committee, decision, carol).sign_vote("approve", carol)
     rotate(frozen=True)
     with pytest.raises(Refused, match="FROZEN"):

@@ -8,7 +8,7 @@ from quorate import Committee, Config, Member
 def test_a_feed_and_an_inbox_outlast_a_limit_that_refuses_every_other_read(
     proxy, committee, alice, bob
 ):
-    approved, waiting = committee.open(b"pay", alice), committee.open(b"wait", alice)
+    approved, waiting = committee.open(b"pay", alice, no_reference=True), committee.open(b"wait", alice, no_reference=True)
     approved.approve(alice)
     approved.approve(bob)
     pinned, refused = [Committee(proxy.client, committee.epoch)], set()
@@ -43,9 +43,9 @@ def test_a_pinned_signer_reads_no_other_committee(client, committee, name, alice
 
     pinned = client.follow_inbox([bob.public_key], pinned=[committee])
     monkeypatch.setattr(client.transport, "get", recorded)
-    first = committee.open(b"pay", alice)
+    first = committee.open(b"pay", alice, no_reference=True)
     seen = until({first.id}, pinned)
-    second = committee.open(b"pay more", alice)
+    second = committee.open(b"pay more", alice, no_reference=True)
     seen |= until({second.id}, pinned)
     pinned.close()
     assert seen == {first.id, second.id}

@@ -1,13 +1,12 @@
 """A decision with a reference opens once, however often it is signed."""
 
-import contextlib
 import signal
 import subprocess
 import sys
 
 import pytest
 
-from quorate import NotFound, QuorateError, ReferenceTaken, Unknown
+from quorate import Invalid, NotFound, ReferenceTaken, Unknown
 
 
 @pytest.mark.parametrize("reference", ["w-17", "Zoë's rent / 2027?#%41", ".."])
@@ -59,12 +58,11 @@ from quorate import Client, PrivateKey
 client = Client(sys.argv[1])
 committee, post = client.committee(sys.argv[2], genesis=sys.argv[3]), client.transport.post
 client.transport.post = lambda *a, **k: (post(*a, **k), os.kill(os.getpid(), signal.SIGKILL))
-committee.open(b"rent", PrivateKey.load("alice.key"))
+committee.open(b"rent", PrivateKey.load("alice.key"), reference="may")
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug P1: it is made twice")
-def test_an_open_with_no_reference_repeats_none_of_a_killed_process(cli, committee, alice):
+def test_an_open_repeats_none_of_a_killed_process(cli, committee, alice):
     alice.save(cli.directory / "alice.key")
     job = [sys.executable, "-c", KILLED_AS_IT_OPENS, cli.cluster, committee.name, committee.genesis]
     killed = subprocess.run(job, cwd=cli.directory, env=cli.environment(), timeout=180)
@@ -75,6 +73,12 @@ def test_an_open_with_no_reference_repeats_none_of_a_killed_process(cli, committ
     first = listed()
     if (killed.returncode, len(first)) != (-signal.SIGKILL, 1):
         pytest.fail("the job was not killed just after its open")
-    with contextlib.suppress(QuorateError):
-        committee.open(b"rent", alice)
-    assert listed() == first
+    for bare in (
+        lambda: committee.open(b"rent", alice),
+        lambda: committee.open(b"rent", alice, reference=None),
+        lambda: committee.open_many([b"rent"], alice),
+        lambda: committee.open_many([b"wages", b"rent"], alice, references=["june", None]),
+    ):
+        with pytest.raises(Invalid, match="give this open a reference"):
+            bare()
+    assert [committee.open(b"rent", alice, reference="may").id] == first == listed()

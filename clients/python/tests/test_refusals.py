@@ -18,13 +18,13 @@ from quorate import Client, Cluster, Failure, Member, PrivateKey, Refused, Signe
 
 def open_alone(committee, opener):
     try:
-        return committee.open(b"pay", opener)
+        return committee.open(b"pay", opener, no_reference=True)
     except Failure as failure:
         return failure
 
 
 def open_in_a_batch(committee, opener):
-    return committee.open_many([b"pay"], opener)[0]
+    return committee.open_many([b"pay"], opener, no_reference=True)[0]
 
 
 each_way = pytest.mark.parametrize("open", [open_alone, open_in_a_batch])
@@ -92,12 +92,12 @@ def test_a_stranger_who_is_admitted_meanwhile_opens_once(proxy, proxied, committ
         return refusal
 
     script(proxy, "/decisions", admit, honest)
-    decision = proxied.open(b"pay", dana)
+    decision = proxied.open(b"pay", dana, no_reference=True)
     assert [view.id for view in committee.pending().decisions] == [decision.id]
 
 
 def test_the_refusals_that_can_clear_are_those_of_the_api_page(proxy, committee, config, alice):
-    on_decision = committee.open(b"pay", alice).sign_vote("approve", alice)
+    on_decision = committee.open(b"pay", alice, no_reference=True).sign_vote("approve", alice)
     rotation = committee.propose(committee.epoch.successor(config), alice)
     on_proposal = rotation.sign_vote("approve", alice)
     expected = {
@@ -137,7 +137,7 @@ def offered(client, key):
 def test_the_doubt_stays_with_a_vote_that_is_signed_again(
     proxy, proxied, client, committee, rotate, alice, bob
 ):
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     delayed = proxied.decision(decision.id)
     proxy.writes_to_delay = 1000
     with hurried(proxy), pytest.raises(Unknown):
@@ -171,7 +171,7 @@ def test_the_doubt_stays_with_a_founding_that_is_signed_again(
 
 
 def test_a_signer_whose_own_key_is_revoked_sends_no_approval(client, committee, rotate, alice, bob):
-    committee.open(b"pay", alice)
+    committee.open(b"pay", alice, no_reference=True)
     rotate(revoke=[bob.public_key])
     decision = offered(client, bob)
     with pytest.raises(Refused, match="held_back"):

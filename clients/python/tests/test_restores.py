@@ -122,7 +122,7 @@ def test_a_watch_that_last_saw_fast_clocks_tells_of_a_restore_and_what_followed(
     with Client(fleet.cluster, timeout=30) as client:
         position = client.committee("vault").pending().position
     with restore(fleet) as client:
-        paid = approve(client.committee("vault").open(b"pay", alice), alice, bob)
+        paid = approve(client.committee("vault").open(b"pay", alice, no_reference=True), alice, bob)
         assert (paid.id, "approved") in until_the_gap(client.watch(position))[0]
 
 
@@ -163,7 +163,7 @@ def test_a_position_without_hashes_opens_and_repeats_nothing(proxy, committee, a
     del old["unread"]
     sealed = json.dumps(list(old.values())[:-1], separators=(",", ":"))
     old["checksum"] = sha256(sealed.encode()).hexdigest()
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     proxy.alter = lambda path, answer: EXPIRED if "sequence=" in path else answer
     watch = proxy.client.watch(from_json(json.dumps(old), Position))
     assert told(watch.poll(30)) == (decision.id, "open")
@@ -194,7 +194,7 @@ def test_a_watch_does_not_move_under_another_scope(
         return answer | {"scope": 7} if "/events" in path else answer
 
     positions = committee.pending().position, client.inbox(bob.public_key).position
-    committee.open(b"pay", alice)
+    committee.open(b"pay", alice, no_reference=True)
     proxy.alter = narrowed
     for position in positions:
         with pytest.raises(Invalid, match="another scope"):
@@ -209,7 +209,7 @@ def test_a_watch_outlasts_a_limit_that_refuses_every_other_read(proxy, committee
         return LIMITED if path in refused else answer
 
     proxy.alter = limited
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     assert told(next(proxy.client.watch(position))) == (decision.id, "open")
 
 
@@ -218,7 +218,7 @@ def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
     fleet, config, alice, bob, carol, release
 ):
     def pay(committee, payload):
-        decision = committee.open(payload, alice)
+        decision = committee.open(payload, alice, no_reference=True)
         decision.approve(alice)
         decision.approve(bob)
         return decision.id
@@ -230,7 +230,7 @@ def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
     with Client(fleet.cluster, timeout=30) as client:
         vault = client.found("vault", config, [alice, bob, carol])
         # More than a page.
-        old = vault.open_many([b"%d" % nth for nth in range(300)], alice)
+        old = vault.open_many([b"%d" % nth for nth in range(300)], alice, no_reference=True)
         votes = [each.sign_vote("approve", key) for each in old for key in (alice, bob)]
         back_up_a_branch_and_leave_it(fleet, lambda: client.batch(votes))
         with client.feed(pinned="any", from_now=True) as feed:
@@ -260,7 +260,7 @@ def test_a_feed_from_now_withholds_what_fast_clocks_dated_before_it_began(
     restart_with_clock(fleet, monkeypatch, "+1h")
     with Client(fleet.cluster, timeout=30, submit_within=timedelta(hours=2)) as client:
         vault = client.found("vault", config, [alice, bob, carol])
-        old = approve(vault.open(b"pay", alice), alice)
+        old = approve(vault.open(b"pay", alice, no_reference=True), alice)
         last_vote = old.sign_vote("approve", bob)
     fleet("cluster", "down", "--dir", "net")
     fleet("cluster", "up", "--dir", "net")
@@ -284,7 +284,7 @@ def test_a_feed_stops_at_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze
 ):
     with Client(fleet.cluster, timeout=30) as client:
         vault = client.found("vault", config, [alice, bob, carol])
-        stolen = approve(vault.open(b"stolen", carol), bob, carol)
+        stolen = approve(vault.open(b"stolen", carol, no_reference=True), bob, carol)
         fleet("fleet", "backup", "--out", "backup")
         propose(vault, alice, bob, frozen=True).wait(30)
         with client.feed(pinned="any", committee="vault") as feed:
@@ -307,7 +307,7 @@ def test_the_rest_of_a_page_in_hand_has_the_gap_of_a_loss_since(fleet, config, a
     data = fleet.directory / "net/nodes/0/data"
     with Client(fleet.cluster, timeout=30) as client:
         vault = client.found("vault", config, [alice, bob, carol])
-        ids = [approve(vault.open(each, alice), alice, bob).id for each in (b"first", b"second")]
+        ids = [approve(vault.open(each, alice, no_reference=True), alice, bob).id for each in (b"first", b"second")]
         fleet("cluster", "down", "--dir", "net")
         old = shutil.copytree(data, fleet.directory / "old")
         fleet("cluster", "up", "--dir", "net")

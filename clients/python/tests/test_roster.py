@@ -41,7 +41,7 @@ def test_a_client_and_its_proofs_outlive_every_founding_node(
     monkeypatch.setattr("quorate.transport.FOLLOW_NODES_EVERY_S", 0)
     old_file = shutil.copy(cluster, cli.directory / "old.toml")
     founders = Cluster.load(old_file).trust.nodes
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     decision.approve(alice)
     decision.approve(bob)
     before = (committee.chain(), decision.wait(30))

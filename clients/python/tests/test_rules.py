@@ -21,7 +21,7 @@ def test_a_decision_keeps_the_rule_that_it_captured(client, name, keys, members)
     a, b, c, d = keys.values()
     vault = client.found(name, Config.of(members, rules=RULES), keys.values())
     with pytest.raises(Refused) as refused:
-        vault.open(b"pay", a)
+        vault.open(b"pay", a, no_reference=True)
     assert (refused.value.code, refused.value.details["rules"]) == (
         "wrong_rule",
         ["large", "small"],

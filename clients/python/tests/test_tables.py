@@ -55,7 +55,7 @@ def read_by_the_command_line(cli, name, genesis):
 
 @rows("inputs")
 def test_odd_inputs(row, cli, cluster, committee, alice, bob):
-    decision = committee.open(b"pay", alice)
+    decision = committee.open(b"pay", alice, no_reference=True)
     for key in (alice, bob):
         decision.approve(key)
     files = {
@@ -116,7 +116,7 @@ class Python:
 
     def open(self, alice):
         try:
-            self.opener.open(b"wages", alice)
+            self.opener.open(b"wages", alice, no_reference=True)
         except Unknown:
             return "unknown"
         return "opened once"
@@ -148,7 +148,7 @@ class CommandLine:
 
     def open(self, alice):
         done = self.cli.run(
-            "decision", "open", self.name, "wages", "-y", *self.begin(alice, "a.key")
+            "decision", "open", "--no-reference", self.name, "wages", "-y", *self.begin(alice, "a.key")
         )
         return {0: "opened once", 6: "unknown"}.get(done.returncode, done.stderr)
 
@@ -177,7 +177,7 @@ class CommandLine:
 def test_faults(row, kind, tmp_path, caplog, name, config, alice, bob, carol):
     with balanced(Cli(tmp_path, tmp_path / "net/cluster.toml"), row["replicas"]) as fleet:
         committee = fleet.client.found(name, config, [alice, bob, carol])
-        waiting = committee.open(b"waits", alice)
+        waiting = committee.open(b"waits", alice, no_reference=True)
         client = kind(fleet, committee, row["timeout_s"], caplog)
         cause(row["fault"], fleet, name)
 

@@ -25,7 +25,7 @@ const committee = await client.found(
   keys,
 );
 const [opening, pinned, few, offered] = [
-  { payload: randomBytes(size) },
+  { payload: randomBytes(size), noReference: true },
   [committee],
   [],
   new Map(),

@@ -11,9 +11,11 @@ import type { Abortable } from "./waiting.js";
 import type * as wire from "./wire.js";
 import { after, orThrow, unsent } from "./writes.js";
 
-/** What to decide. With a `reference`, it is safe to open again after a crash. */
+/** What to decide. It needs a `reference`, which makes it safe to open again after a crash. */
 export type Opening = Omit<wire.Open, "committee" | "genesis" | "opener" | "terms" | "payload"> & {
   payload: string | Uint8Array;
+  /** Lets it have no `reference`. If it is then opened again, both decisions can be approved. */
+  noReference?: boolean;
 };
 
 export interface Timed extends Abortable {
@@ -84,8 +86,11 @@ export class Committee {
     const terms = await this.#terms("decision", options);
     const by = { committee: this.name, genesis: this.genesis, opener: opener.publicKey };
     const sign = async (opening: Opening) => {
-      checkFields("an opening", opening, "payload", "reference", "rule");
-      const body = { ...opening, ...by, terms: terms(), payload: payloadOf(opening) };
+      checkFields("an opening", opening, "payload", "reference", "noReference", "rule");
+      const { noReference: no_reference, ...asked } = opening;
+      const opt_out = "`noReference: true`";
+      call("check_opening", { reference: asked.reference, no_reference, opt_out });
+      const body = { ...asked, ...by, terms: terms(), payload: payloadOf(opening) };
       const { message } = call<Digest>("open", { open: body });
       return unsent({ open: { body, signature: await signatureBy(opener, message, body) } });
     };

@@ -60,10 +60,10 @@ test("a reference opens once", async () => {
 
 test("bulk work spans batches, and each failure stands in its place", async () => {
   const committee = await foundOn(client);
-  const openings = Array.from({ length: 600 }, (_, at) => ({ payload: `invoice ${at}` }));
+  const openings = Array.from({ length: 600 }, (_, at) => ({ payload: `invoice ${at}`, noReference: true }));
   const decisions = await committee.openMany(openings, alice);
   assert.deepEqual(
-    decisions.map((it) => ({ payload: it.text })),
+    decisions.map((it) => ({ payload: it.text, noReference: true })),
     openings,
   );
   const stranger = await PrivateKey.generate();
@@ -152,7 +152,7 @@ test("a stranger who has one pinned name stops neither the feed nor the inbox of
   }
   assert.deepEqual(new Set(told), new Set([id, theirs.name, "ours"]));
 
-  for (const each of [theirs, ours]) await each.open({ payload: `in ${each.name}` }, bob);
+  for (const each of [theirs, ours]) await each.open({ payload: `in ${each.name}`, noReference: true }, bob);
   const heard = new Set();
   for await (const batch of client.inbox([alice.publicKey], { pinned })) {
     for (const each of [...batch.strangers, ...batch.items.map((it) => it.text)]) heard.add(each);
@@ -169,7 +169,7 @@ test("a stranger who has one pinned name stops neither the feed nor the inbox of
 
 test("a signer holds back what a departed key opened, until that returns", async () => {
   const committee = await foundOn(client);
-  const opened = await committee.open({ payload: "pay" }, bob);
+  const opened = await committee.open({ payload: "pay", noReference: true }, bob);
   await enact(committee, { remove: ["bob"] });
   const inbox = client.inbox([carol.publicKey], { pinned: [committee] });
   const offer = async () => {
@@ -200,13 +200,13 @@ test("an inbox of any committee gives the rotation that invites its key", async 
 
 test("a watch that is saved after each event misses none, and repeats none, across a restart", async () => {
   const committee = await foundOn(client);
-  const early = await committee.open({ payload: "early" }, alice);
+  const early = await committee.open({ payload: "early", noReference: true }, alice);
   const { decisions, position } = await client.pending({ committee: committee.name });
   assert.equal(decisions[0].id, early.id);
   await early.vote("withdraw", alice);
   const unseen = await approved(committee, "unseen", alice, bob);
   for (const step of ["down", "up"]) await nodes(step);
-  const last = await committee.open({ payload: "last" }, alice);
+  const last = await committee.open({ payload: "last", noReference: true }, alice);
   let [saved, told] = [JSON.stringify(position), []];
   while (told.at(-1)?.[0] !== last.id) {
     const watch = client.watch(JSON.parse(saved));
@@ -229,7 +229,7 @@ test("a watch that is saved after each event misses none, and repeats none, acro
 test("an alarm passes thousands of events that a slow watcher has yet to take", async () => {
   const committee = await foundOn(client, { rotation_delay_ms: 3_600_000 });
   const { position } = await client.pending({ committee: committee.name });
-  const flood = await committee.openMany(Array(2500).fill({ payload: "noise" }), alice);
+  const flood = await committee.openMany(Array(2500).fill({ payload: "noise", noReference: true }), alice);
   await enact(committee, { remove: ["bob"] });
   const alarms = [];
   for await (const { alarm } of client.watch(position)) {
@@ -242,7 +242,7 @@ test("an alarm passes thousands of events that a slow watcher has yet to take", 
 
 test("a signal ends a wait and both streams", async () => {
   const committee = await foundOn(client);
-  const decision = await committee.open({ payload: "never" }, alice);
+  const decision = await committee.open({ payload: "never", noReference: true }, alice);
   const options = () => ({ pinned: [committee], signal: AbortSignal.timeout(300) });
   const [timedOut, never] = [{ name: "TimeoutError" }, () => false];
   await assert.rejects(decision.wait(options()), timedOut);
@@ -264,12 +264,13 @@ test("no pin is optional, and a wrong one is refused", async () => {
 test("bad input is refused before anything is sent", async () => {
   const committee = await foundOn(client);
   const liar = { publicKey: alice.publicKey, sign: (message) => carol.sign(message) };
-  await assert.rejects(committee.open({ payload: "pay" }, liar), Invalid);
-  const huge = { payload: new Uint8Array(1 << 20) };
+  await assert.rejects(committee.open({ payload: "pay", noReference: true }, liar), Invalid);
+  const huge = { payload: new Uint8Array(1 << 20), noReference: true };
   for (const opening of [
     "pay",
-    { payload: { to: "acme" } },
-    { payload: "", referense: "w" },
+    { payload: { to: "acme" }, noReference: true },
+    { payload: "with no reference" },
+    { payload: "", referense: "w", noReference: true },
     huge,
   ]) {
     await assert.rejects(committee.open(opening, alice), Invalid);

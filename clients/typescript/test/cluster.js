@@ -71,7 +71,7 @@ export function foundOn(client, more = {}, signers = []) {
 }
 
 export async function approved(committee, payload, ...voters) {
-  const decision = await committee.open({ payload }, voters[0]);
+  const decision = await committee.open({ payload, noReference: true }, voters[0]);
   for (const each of voters) await decision.vote("approve", each);
   return decision;
 }

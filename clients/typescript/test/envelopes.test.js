@@ -114,7 +114,7 @@ test("the service refuses a wrong origin, challenge or flag, and so do both veri
   ];
   for (const change of [...sound, ...flawed]) {
     const { vote } = await (
-      await committee.open({ payload: "pay" }, alice)
+      await committee.open({ payload: "pay", noReference: true }, alice)
     ).signVote("approve", dana);
     const [made, isSound] = [assertion(message, change), sound.includes(change)];
     const [answer] = await client.batch([{ vote: { ...vote, signature: enveloped(made) } }]);

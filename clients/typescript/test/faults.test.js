@@ -23,16 +23,16 @@ async function proxied(t) {
 test("a write whose answers are lost runs once", async (t) => {
   const { script, committee, history } = await proxied(t);
   script("/decisions", lost, BUSY, "<html>", "{ cut", { nonsense: 1 }, honest);
-  const { id } = await committee.open({ payload: "once" }, alice);
+  const { id } = await committee.open({ payload: "once", noReference: true }, alice);
   assert.deepEqual(await history(), [id]);
 });
 
 test("a refusal that can clear stands only if no copy may yet arrive", async (t) => {
   const { script, committee, client } = await proxied(t);
   script("/decisions", NOT_ADMITTED, FROZEN, honest);
-  await assert.rejects(committee.open({ payload: "refused" }, alice), { code: "frozen" });
+  await assert.rejects(committee.open({ payload: "refused", noReference: true }, alice), { code: "frozen" });
   script("/decisions", null, FROZEN, honest);
-  const decision = await committee.open({ payload: "in doubt" }, alice);
+  const decision = await committee.open({ payload: "in doubt", noReference: true }, alice);
 
   script("/votes", FROZEN, honest);
   const saved = JSON.stringify(await decision.signVote("approve", bob));
@@ -46,7 +46,7 @@ test("an aborted write is unknown, carries its request, and stays in doubt", asy
     script(route, async () => controller.abort());
     return { signal: controller.signal };
   };
-  const opening = committee.open({ payload: "once" }, alice, abortedAt("/decisions"));
+  const opening = committee.open({ payload: "once", noReference: true }, alice, abortedAt("/decisions"));
   const unknown = await opening.catch((error) => error);
   assert.ok(unknown instanceof Unknown);
   await direct.submit(unknown.request);
@@ -60,7 +60,7 @@ test("an aborted write is unknown, carries its request, and stays in doubt", asy
 
 test("a batch sends again only what is unknown, until its time is up", async (t) => {
   const { script, committee, client } = await proxied(t);
-  const decision = await committee.open({ payload: "pay" }, alice);
+  const decision = await committee.open({ payload: "pay", noReference: true }, alice);
   const votes = await Promise.all(
     [alice, bob, carol].map((it) => decision.signVote("approve", it)),
   );
@@ -102,7 +102,7 @@ test("a server cannot swap what is voted on", async (t) => {
 test("a server cannot invent or rewind epochs", async (t) => {
   const { script, committee, read } = await proxied(t);
   script("/decisions", async (send) => ({ ...(await send()), epoch_hash: "1".repeat(64) }));
-  await assert.rejects(committee.open({ payload: "pay" }, alice), /verified chain/);
+  await assert.rejects(committee.open({ payload: "pay", noReference: true }, alice), /verified chain/);
   const old = await read("");
   await committee.enact(successor(committee.epoch, {}), [alice, bob]);
   assert.equal((await committee.refresh()).number, 2);
@@ -233,8 +233,8 @@ test("a committee that contradicts its pin keeps no other's items out of an inbo
       await doubted.refresh();
     }
     await doubted.propose(successor(doubted.epoch, {}), alice);
-    if (isPastPin) await doubted.open({ payload: "doubted" }, alice);
-    const { id } = await vault.open({ payload: "due" }, alice);
+    if (isPastPin) await doubted.open({ payload: "doubted", noReference: true }, alice);
+    const { id } = await vault.open({ payload: "due", noReference: true }, alice);
     const [ids, names] = [new Set(), new Set()];
     for await (const batch of direct.inbox([bob.publicKey], { pinned: [pin, vault] })) {
       for (const item of batch.items) ids.add(item.id);
@@ -279,7 +279,7 @@ const frozenMeanwhile = (committee) => async (send) => {
 
 test("a wait does not pass an approval on a read that a freeze has overtaken", async (t) => {
   const { script, committee } = await proxied(t);
-  const decision = await committee.open({ payload: "pay" }, alice);
+  const decision = await committee.open({ payload: "pay", noReference: true }, alice);
   for (const key of [alice, carol]) await decision.vote("approve", key);
   script("/attestation", frozenMeanwhile(committee), honest);
   await assert.rejects(decision.wait(), { clearance: "frozen" });
@@ -287,7 +287,7 @@ test("a wait does not pass an approval on a read that a freeze has overtaken", a
 
 test("neither a wait nor a feed takes an attestation that a balancer repeats", async (t) => {
   const { script, committee, client } = await proxied(t);
-  const decision = await committee.open({ payload: "pay" }, alice);
+  const decision = await committee.open({ payload: "pay", noReference: true }, alice);
   for (const key of [alice, carol]) await decision.vote("approve", key);
   let saved;
   script("/attestation", async (send) => (saved ??= await send()));
@@ -302,7 +302,7 @@ test("neither a wait nor a feed takes an attestation that a balancer repeats", a
 
 test("a wait and a feed take no committee that only the server has chosen", async () => {
   const ours = await foundOn(direct);
-  const { id } = await ours.open({ payload: "pay" }, alice);
+  const { id } = await ours.open({ payload: "pay", noReference: true }, alice);
   const shown = await direct.committee(ours.name, "any");
   const signal = AbortSignal.timeout(30_000);
   await assert.rejects((await shown.decision(id)).wait({ signal }), /nobody has given the genesis/);
@@ -311,7 +311,7 @@ test("a wait and a feed take no committee that only the server has chosen", asyn
 
 test("an inbox's approval is not sent again after a freeze", async (t) => {
   const { script, committee, client, read } = await proxied(t);
-  const { id } = await committee.open({ payload: "pay" }, alice);
+  const { id } = await committee.open({ payload: "pay", noReference: true }, alice);
   let decision;
   for await (const { items } of direct.inbox([carol.publicKey], { pinned: [committee] })) {
     if ((decision = items.find((it) => it.id === id))) break;

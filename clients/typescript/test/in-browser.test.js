@@ -76,7 +76,7 @@ test("a passkey opens several decisions at once, and one refusal ends its queue"
     const dana = await quorate.Passkey.enrol("Dana");
     const members = [quorate.voter("dana", dana.publicKey)];
     const own = await client.found("danas", { members, threshold: 1 }, [dana]);
-    const openings = ["a", "b", "c"].map((payload) => ({ payload }));
+    const openings = ["a", "b", "c"].map((payload) => ({ payload, noReference: true }));
     globalThis.openAll = async () => (await own.openMany(openings, dana)).map((it) => it.text);
   });
   await authenticator("setUserVerified", { isUserVerified: false });
@@ -112,7 +112,7 @@ test("a watch of every shard leaves connections to vote on, and still hears", as
   }
   const id = await tab.evaluate(async () => {
     const { committee, alice } = globalThis;
-    const decision = await committee.open({ payload: "pay" }, alice);
+    const decision = await committee.open({ payload: "pay", noReference: true }, alice);
     await decision.vote("approve", alice);
     return decision.id;
   });

@@ -14,7 +14,7 @@ const [chain, signed] = [
   await committee.chain(),
   await (await approved(committee, "pay", alice, bob)).wait(),
 ];
-const open = (payload, options) => committee.open({ payload }, alice, options);
+const open = (payload, options) => committee.open({ payload, noReference: true }, alice, options);
 const pins = async (text) => save("pins", text).then(() => loadPins(join(folder, "pins")));
 
 class Invoice {
@@ -40,7 +40,7 @@ const MISREAD = {
   "a life of NaN": () => open("pay", { lifeMs: NaN }),
   "a misspelt life": () => open("pay", { life: 1000 }),
   "half of a surrogate pair": () => open("pay \ud83d"),
-  "another committee in an opening": () => committee.open({ payload: "", committee: "b" }, alice),
+  "another committee in an opening": () => committee.open({ payload: "", committee: "b", noReference: true }, alice),
   "one committee's pin as a feed's": () => client.feed({ pinned: pin }),
   "bookmarks that are null": () => client.feed({ pinned, after: null }),
   "bookmarks in a Map": () => client.feed({ pinned, after: new Map([[0, "bookmark"]]) }),

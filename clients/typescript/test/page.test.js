@@ -131,7 +131,7 @@ test("a payload stays text, and all of it is seen", async (t) => {
 test("nothing is signed past a warning that was not read, or without verification", async (t) => {
   const committee = await foundOn(client);
   const dana = await seated(t, [committee]);
-  const decision = await committee.open({ payload: "pay" }, bob);
+  const decision = await committee.open({ payload: "pay", noReference: true }, bob);
   // Without the timer that refreshes it, only the press itself can find the freeze.
   await dana.page.evaluate(() => {
     const real = setTimeout;
@@ -269,7 +269,7 @@ test("it shows no committee but by its pin, and no payload that the opener did n
   await dana.see("Nothing waits for you.");
   await dana.page.goto(addressOf(bait));
   await dana.see("not one of this firm's");
-  await dana.page.goto(addressOf(await namesake.open({ payload: "pay" }, alice)));
+  await dana.page.goto(addressOf(await namesake.open({ payload: "pay", noReference: true }, alice)));
   await dana.see("has another genesis");
 
   await dana.page.route("**/certificate*", async (route) => {
@@ -277,7 +277,7 @@ test("it shows no committee but by its pin, and no payload that the opener did n
     if (json.open) json.open.body.payload = Buffer.from("pay 1").toString("hex");
     await route.fulfill({ json, status: json.open ? 200 : 503 });
   });
-  await dana.page.goto(addressOf(await ours.open({ payload: "pay 1000000" }, alice)));
+  await dana.page.goto(addressOf(await ours.open({ payload: "pay 1000000", noReference: true }, alice)));
   await dana.see("that of another decision");
   assert.equal(await dana.control("Approve").count(), 0);
 });

@@ -70,7 +70,7 @@ for (const { fault, replicas, timeout_s, open, inbox } of await table("faults"))
   test(fault, async (t) => {
     const fleet = await startBalanced(t, replicas);
     const committee = await foundOn(fleet.client);
-    const waiting = await committee.open({ payload: "waits" }, alice);
+    const waiting = await committee.open({ payload: "waits", noReference: true }, alice);
     const connected = async () => {
       const client = new Client(fleet.balanced, { timeoutMs: 60_000 });
       t.after(() => client.close());
@@ -82,7 +82,7 @@ for (const { fault, replicas, timeout_s, open, inbox } of await table("faults"))
     const [opener, follower] = [await connected(), await connected()];
     await FAULTS[fault](fleet, committee);
 
-    const opened = await opener.open({ payload: "wages" }, alice).catch((error) => error);
+    const opened = await opener.open({ payload: "wages", noReference: true }, alice).catch((error) => error);
     if (open === "unknown") assert.ok(opened instanceof Unknown, String(opened));
     else {
       assert.ifError(opened instanceof Error ? opened : null);

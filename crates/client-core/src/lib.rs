@@ -11,7 +11,7 @@
 //! - [`Held`] says why an approval must not be acted on, and what ends that.
 //! - A [`watch`] tells each event, through any outage or restart.
 //! - [`guards`] say when a signer abstains, and what a rotation must explain.
-//! - [`Doubts`] are the writes of which a copy may still take effect. [`equals`] finds what an open would repeat.
+//! - [`Doubts`] are the writes of which a copy may still take effect. [`references`] make an open safe to repeat.
 //! - [`Changes`] spell a committee's next configuration, and [`retirement`] plans the votes that drop a key.
 //! - [`visible`] and [`words`] show a person all that a signature would cover.
 //! - [`written`] reads configurations as people write them. A [`plan`] changes thousands at once.
@@ -23,7 +23,6 @@
 mod changes;
 pub mod completeness;
 mod doubts;
-pub mod equals;
 mod error;
 pub mod feed;
 pub mod guards;
@@ -31,6 +30,7 @@ mod holds;
 pub mod leavers;
 mod permit;
 pub mod plan;
+pub mod references;
 pub mod retirement;
 mod returners;
 mod service;

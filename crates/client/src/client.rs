@@ -5,7 +5,7 @@ use crate::dispatch::{self, Dialer, Job, Sink};
 use crate::limits::Lines;
 use crate::lists::Omissions;
 use crate::service::Knowledge;
-use crate::{ClusterFile, ConfigError, Error, Options, Permit};
+use crate::{ClusterFile, ConfigError, Error, Options, Permit, references};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::fleet::{RosterHistory, SignedOrder};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
@@ -300,7 +300,17 @@ impl Client {
     /// Opens a decision. The reply names the epoch for which votes must be signed.
     ///
     /// If its reference is taken by the same payload, the reply is about that decision, and has its id.
+    /// One with no reference is refused as `invalid`, and not sent.
     pub async fn open(&self, open: Signed<Open>) -> Result<Opened, Failure> {
+        let opt_out = "`Client::open_without_reference`";
+        references::check(open.body.reference.as_ref(), false, opt_out)
+            .map_err(Refusal::invalid)?;
+        self.open_without_reference(open).await
+    }
+
+    /// As [`Self::open`], but it needs no reference. If your program is killed and opens it again, there
+    /// are two decisions, and both can be approved.
+    pub async fn open_without_reference(&self, open: Signed<Open>) -> Result<Opened, Failure> {
         ask!(self, Request::Open(Box::new(open)), Reply::Opened(opened) => opened)
     }
 

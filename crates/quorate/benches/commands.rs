@@ -50,7 +50,7 @@ impl Fixture {
             rule: None,
         };
         let id = open.id();
-        self.client.open(open.sign(&self.keys[0])).await?;
+        self.client.open_without_reference(open.sign(&self.keys[0])).await?;
         Ok(id)
     }
 

@@ -55,7 +55,7 @@ async fn main() -> Result<()> {
             (epoch.hash(), terms(view, LIFE_MS), Payload(vec![7; size].into()));
         let body = Open { committee, genesis, opener, terms, payload, reference: None, rule: None };
         let id = body.id();
-        client.open(body.sign(&keys[0])).await.map(|_| id)
+        client.open_without_reference(body.sign(&keys[0])).await.map(|_| id)
     };
     let vote =
         |(id, key)| client.vote(Vote::sign(Subject::Decision, &epoch, id, Choice::Approve, key));

@@ -37,7 +37,7 @@ async fn time_one(voter: Client, waiter: Client, committee: Name, due: Instant) 
     }
     .sign(&key());
     let id = open.body.id();
-    voter.open(open).await?;
+    voter.open_without_reference(open).await?;
     let vote = async {
         sleep_until(due).await;
         voter.vote(Vote::sign(Subject::Decision, &view.epoch, id, Choice::Approve, &key())).await

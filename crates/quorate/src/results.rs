@@ -99,10 +99,6 @@ pub fn code(done: &Done) -> u8 {
 /// Prints the result, and fails if any part of it did, or if an open found what can never be paid.
 pub fn print(session: &Session, done: &Done) -> Result<()> {
     session.print(&json(done), || text(done))?;
-    // An unknown invites the same command again.
-    if code(done) != exit::UNKNOWN {
-        session.forget_reported();
-    }
     let summary = match code(done) {
         0 => return not_held(done.clearance().filter(|it| *it == Clearance::Revoked)),
         _ if done.outcome() == Some(Outcome::Interrupted) => "its outcome is `interrupted`",
@@ -132,7 +128,6 @@ pub fn print_all(session: &Session, results: Vec<Result<Done>>) -> Result<()> {
     };
     let all = json!({"results": results.iter().map(json).collect::<Vec<_>>()});
     session.print(&all, || results.iter().map(text).collect())?;
-    session.forget_reported();
     exit::conclude(results.iter().map(|it| it.as_ref().map_or_else(exit::code, code)))
 }
 

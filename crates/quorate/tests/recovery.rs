@@ -59,7 +59,7 @@ impl Witnessed {
             Proposal { next: epoch.successor(epoch.config().clone())?.into(), proposer: me, terms };
         let approve = |subject, id| Vote::sign(subject, epoch, id, Choice::Approve, &self.key);
         let (decision, next) = (open.id(), proposal.next.clone());
-        client.open(open.sign(&self.key)).await?;
+        client.open_without_reference(open.sign(&self.key)).await?;
         assert_eq!(
             client.vote(approve(Subject::Decision, decision)).await?.outcome,
             Outcome::Approved

@@ -2,7 +2,7 @@
 
 use crate::Session;
 use crate::error::{failure, unverified, usage};
-use crate::signing::{Act, MINUTE_MS, Signable, Signing, Turn};
+use crate::signing::{Act, MINUTE_MS, Signable, Signing};
 use crate::verified::read_error;
 use anyhow::{Context, Result, ensure};
 use quorate_client::guards::Hindsight;
@@ -25,6 +25,8 @@ pub struct NewDecision {
     pub payload: Payload,
     /// The opener's own id for it. At most one decision with a reference is ever approved.
     pub reference: Option<Reference>,
+    /// Whether it may have no reference. If it is then opened again, both decisions can be approved.
+    pub no_reference: bool,
     /// The rule that judges it, if the committee has rules.
     pub rule: Option<Name>,
     /// How long it stays open. The default is a day, or as long as the epoch allows.
@@ -123,14 +125,11 @@ impl Session {
         Ok(Verdict { live: view.epoch, clearance, permit })
     }
 
-    /// It fails if an earlier open of this payload, with no reference, may have gone through.
-    /// Keep the turn until [`Self::forget_reported`], so that an equal open waits for this one's result.
-    pub async fn draft_open(
-        &self,
-        new: NewDecision,
-        signing: Signing,
-    ) -> Result<(Signable, Option<Turn>)> {
-        let NewDecision { committee, payload, reference, rule, life_ms } = new;
+    /// It fails unless `new` has a reference, or says that it needs none.
+    pub async fn draft_open(&self, new: NewDecision, signing: Signing) -> Result<Signable> {
+        let NewDecision { committee, payload, reference, no_reference, rule, life_ms } = new;
+        quorate_client::references::check(reference.as_ref(), no_reference, "--no-reference")
+            .map_err(usage)?;
         let view = self.live(committee).await?;
         // A reference still finds its decision after a freeze, or once its rule has ended.
         if reference.is_none() {
@@ -140,16 +139,8 @@ impl Session {
             }
             view.epoch.rule_number(rule.as_ref()).map_err(failure).context(committee)?;
         }
-        let turn = match reference {
-            None => Turn::take(self, &view.epoch, &payload).await,
-            Some(_) => None,
-        };
         let terms = self.terms(&view, life_ms, USUAL_LIFE_MS, signing).await?;
-        let item = Signable::new(view.epoch, Act::Open { terms, payload, reference, rule });
-        self.refuse_if_unsettled(&item)?;
-        self.require_room_for_a_note(&item)?;
-        self.refuse_if_unreported(&item, signing).await?;
-        Ok((item, turn))
+        Ok(Signable::new(view.epoch, Act::Open { terms, payload, reference, rule }))
     }
 
     /// A vote on a [verified decision](Self::decision). Its [`Signable::hindsight`] has any reason to hold back.

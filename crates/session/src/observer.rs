@@ -21,8 +21,6 @@ pub trait Progress: Send + Sync {
 pub enum Notice<'a> {
     /// The genesis of this epoch is pinned, although nobody has vouched for it.
     FirstUse(&'a Epoch),
-    /// An open waits for another of the same payload, from the same home.
-    AwaitingEqualOpen,
     /// A search of all committees begins, and the credential's scope hides some.
     ScopedSearch,
     /// New nodes could not be written to the cluster file. Clients follow the roster all the same.

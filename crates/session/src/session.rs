@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 /// Requests that one call keeps in flight.
@@ -59,8 +59,6 @@ pub struct Session {
     pub pins: Pins,
     pub(crate) settings: Settings,
     pub(crate) verifier: OnceLock<Arc<BulkVerifier>>,
-    /// Opens that have taken effect, of which the caller has yet to tell.
-    pub(crate) unreported: Mutex<Vec<crate::signing::Unsettled>>,
     pub(crate) observer: Box<dyn Observer>,
     pub(crate) peer_probe: Option<PeerProbe>,
     cluster: OnceLock<ClusterFile>,
@@ -79,7 +77,6 @@ impl Session {
             pins: Pins { folder: settings.home.join("pins"), demanded: settings.genesis },
             settings,
             verifier: OnceLock::new(),
-            unreported: Mutex::default(),
             observer: Box::new(Nobody),
             peer_probe: None,
             cluster: OnceLock::new(),

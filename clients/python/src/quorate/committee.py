@@ -107,14 +107,18 @@ class Committee:
         *,
         life: timedelta | None = None,
         reference: str | None = None,
+        no_reference: bool = False,
         rule: str | None = None,
     ) -> Decision:
         """Opens a decision. This is not a vote.
 
         `reference` is your own id for it. If a decision that is open, approved or interrupted has
         that, you are given that decision, or `ReferenceTaken` if it has another payload or rule.
+        It is required, unless you pass `no_reference=True`. A program that is then killed and run
+        again makes two decisions, and both can be approved.
         `rule` names the rule that judges it, if the committee has rules.
         """
+        _check_opening(reference, no_reference)
         request = self._sign_open(payload, reference, opener, self._terms("decision", life), rule)
         return self._opened(request, cast(Opened, self.client.submit(request)))
 
@@ -125,15 +129,21 @@ class Committee:
         *,
         life: timedelta | None = None,
         references: Iterable[str] | None = None,
+        no_reference: bool = False,
         rule: str | None = None,
     ) -> list[Decision | Failure]:
-        """Opens decisions in batches, and gives each one's result in its place."""
-        terms = self._terms("decision", life)
-        pairs: Iterable[tuple[bytes, str | None]] = (
+        """Opens decisions in batches, and gives each one's result in its place.
+
+        As with `open`, each needs a reference unless you pass `no_reference=True`.
+        """
+        pairs: list[tuple[bytes, str | None]] = list(
             zip(payloads, repeat(None))
             if references is None
             else zip(payloads, references, strict=True)
         )
+        for _, reference in pairs:
+            _check_opening(reference, no_reference)
+        terms = self._terms("decision", life)
         # All are signed first, so that a bad payload cannot strand decisions already sent.
         requests = [self._sign_open(*pair, opener, terms, rule) for pair in pairs]
         results: list[Decision | Failure] = []
@@ -294,3 +304,8 @@ class Committee:
 
     def _poll(self, operation: str, kind: type[T], **arguments: Any) -> T | None:
         return self.client.core.poll(operation, kind, committee=self._handle, **arguments)
+
+
+def _check_opening(reference: str | None, no_reference: bool) -> None:
+    opt_out = "`no_reference=True`"
+    call("check_opening", bool, reference=reference, no_reference=no_reference, opt_out=opt_out)

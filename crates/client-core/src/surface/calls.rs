@@ -57,6 +57,8 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         },
         "check_position"(position: super::positions::Saved) => position.open().map(|_| true)?,
         "read_pins"(text: String) => super::pins::read(&text)?,
+        "check_opening"(reference: Option<Reference>, no_reference: Option<bool>, opt_out: String) =>
+            crate::references::check(reference.as_ref(), no_reference == Some(true), &opt_out).map(|()| true)?,
         "check_reference"(reference: Reference) => reference,
 
         // What is signed.

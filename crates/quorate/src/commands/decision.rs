@@ -88,6 +88,9 @@ pub struct Open {
     /// and opening it again with the same payload gives the first
     #[arg(long, value_name = "TEXT", value_parser = Reference::pasted)]
     reference: Option<Reference>,
+    /// Let it have no reference. If the command is then run again, both decisions can be approved
+    #[arg(long, env = "QUORATE_NO_REFERENCE", value_parser = clap::builder::BoolishValueParser::new())]
+    no_reference: bool,
     /// The rule that judges it, if the committee has rules
     #[arg(long, value_name = "NAME", value_parser = edits::name)]
     rule: Option<Name>,
@@ -215,9 +218,9 @@ impl Open {
 
 async fn open(session: &Session, args: Open) -> Result<()> {
     let payload = args.payload()?;
-    let Open { committee, reference, rule, life: life_ms, .. } = args;
-    let new = NewDecision { committee, payload, reference, rule, life_ms };
-    let (item, _turn) = session.draft_open(new, args.offline.signing()).await?;
+    let Open { committee, reference, no_reference, rule, life: life_ms, .. } = args;
+    let new = NewDecision { committee, payload, reference, no_reference, rule, life_ms };
+    let item = session.draft_open(new, args.offline.signing()).await?;
     print_done(session, session.start(item, "", args.approve, &args.offline).await?)
 }
 

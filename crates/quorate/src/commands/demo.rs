@@ -125,7 +125,7 @@ async fn tell(cluster: &LocalCluster, pause: Duration) -> Result<()> {
     say("all three sign", summary(&first.epoch))?;
 
     step("A payment opens. It captures the live epoch, and only that epoch will judge it.").await?;
-    let payment = cast.open(alice, &first, "pay Acme 40,000").await?;
+    let payment = cast.open(alice, &first, "pay Acme 40,000", "invoice-7").await?;
     say(
         "alice approves",
         describe::tally(&client.vote(approval(alice, Subject::Decision, &first, payment)).await?),
@@ -179,7 +179,7 @@ async fn tell(cluster: &LocalCluster, pause: Duration) -> Result<()> {
     )?;
 
     step("A new decision captures epoch 2: Bob is out, and it takes three.").await?;
-    let refund = cast.open(dana, &second, "refund Zenith 900").await?;
+    let refund = cast.open(dana, &second, "refund Zenith 900", "refund-2").await?;
     say(
         "bob approves",
         refused(client.vote(approval(bob, Subject::Decision, &second, refund)).await)?,
@@ -221,14 +221,20 @@ struct Cast<'a> {
 }
 
 impl Cast<'_> {
-    async fn open(&self, by: &Person, live: &CommitteeView, text: &'static str) -> Result<Id> {
+    async fn open(
+        &self,
+        by: &Person,
+        live: &CommitteeView,
+        text: &'static str,
+        reference: &str,
+    ) -> Result<Id> {
         let open = Open {
             committee: live.epoch.committee(),
             genesis: live.epoch.genesis(),
             opener: by.key.public_key(),
             terms: quorate_client::terms(live, LIFE_MS),
             payload: Payload(text.into()),
-            reference: None,
+            reference: Some(reference.parse()?),
             rule: None,
         };
         let id = open.id();

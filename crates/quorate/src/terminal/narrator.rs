@@ -14,7 +14,6 @@ impl Observer for Narrator {
                 format!("first use of {}: pinned its genesis {}", it.committee(), it.genesis())
             }
             Notice::ScopedSearch => describe::UNSEEN.into(),
-            Notice::AwaitingEqualOpen => "waiting for another open of this payload to end".into(),
             Notice::ClusterFileUnchanged(why) => {
                 format!("the cluster file stays as it was: {why:#}")
             }

@@ -48,7 +48,7 @@ fn with_treasury(options: &str) -> Network {
 fn what_the_command_line_signs_can_be_submitted_for_a_minute_at_most() {
     let network = with_treasury("--threshold 1");
     network.quorate("key generate bob.key");
-    let opened = json(&network, "decision open treasury pay --key alice.key");
+    let opened = json(&network, "decision open --no-reference treasury pay --key alice.key");
     let proposed = json(&network, "rotation propose treasury --drill --key alice.key");
     let replaced = json(&network, "key replace alice.pub bob.pub --key alice.key");
     let latest_ms = jiff::Timestamp::now().as_millisecond() as u64 + 60_000;

@@ -212,7 +212,8 @@ impl Committee {
                 reference: None,
                 rule: None,
             };
-            let (id, answer) = (open.id(), client.open(open.sign(&self.keys[0])).await);
+            let (id, answer) =
+                (open.id(), client.open_without_reference(open.sign(&self.keys[0])).await);
             if let Some(opened) = self.unless_interrupted(client, answer).await {
                 break (id, opened);
             }

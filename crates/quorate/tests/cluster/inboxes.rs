@@ -63,7 +63,7 @@ impl Network {
                     rule: None,
                 };
                 ids.push(open.id().to_string());
-                client.open(open.sign(&key())).await.unwrap();
+                client.open_without_reference(open.sign(&key())).await.unwrap();
             }
             ids
         })

@@ -75,7 +75,7 @@ fn prometheus_scrapes_a_fleet_behind_tls_fills_the_dashboard_and_alerts() {
     let quorate = |line: &str| network.quorate(&format!("{line} --cluster net/cluster.toml --yes"));
     quorate("key generate busy.key");
     quorate("committee found busy busy.pub --threshold 1 --key busy.key");
-    (0..5).for_each(|_| drop(quorate("decision open busy pay --key busy.key")));
+    (0..5).for_each(|_| drop(quorate("decision open --no-reference busy pay --key busy.key")));
     prometheus.wait_for_alerts(&["LimitNear"]);
 
     let dashboard: Value = serde_json::from_str(DASHBOARD).unwrap();

@@ -169,7 +169,7 @@ fn runs_no_old_request_again(lose: fn(PathBuf)) {
         };
         let terms = Terms { submit_by_ms: open.terms.deadline_ms, ..open.terms };
         let open = Open { terms, ..open }.sign(&key);
-        client.open(open.clone()).await.unwrap();
+        client.open_without_reference(open.clone()).await.unwrap();
         (founding, open)
     });
     network.kill(0..3);
@@ -183,7 +183,7 @@ fn runs_no_old_request_again(lose: fn(PathBuf)) {
             .found(Link::found(client.first_epoch(name, config).await.unwrap(), [&key]))
             .await
             .unwrap();
-        assert_eq!(client.open(open).await, Err(Refusal::Interrupted.into()));
+        assert_eq!(client.open_without_reference(open).await, Err(Refusal::Interrupted.into()));
     });
 }
 

@@ -68,7 +68,7 @@ fn the_token_and_the_authority_are_replaced_under_load_and_no_request_fails() {
         ),
     ];
     let assert_carried_out = || {
-        let opened = quorate("decision open auto pay --key auto.key --json");
+        let opened = quorate("decision open --no-reference auto pay --key auto.key --json");
         let id = serde_json::from_str::<serde_json::Value>(&opened).unwrap()["id"].take();
         let done = || fs::read_to_string(root.join("done")).unwrap_or_default();
         until("it is approved and executed", || done().contains(id.as_str().unwrap()));

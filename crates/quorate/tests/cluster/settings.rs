@@ -104,7 +104,7 @@ fn a_program_that_the_command_line_starts_keeps_its_huge_pages_and_an_idle_node_
     };
     network.quorate("key generate ann.key");
     network.quorate("committee found till ann.pub --threshold 1 --key ann.key --yes");
-    network.quorate("decision open till pay --approve --key ann.key --yes");
+    network.quorate("decision open --no-reference till pay --approve --key ann.key --yes");
     network.quorate(
         "executor --state state --committee till --once --from-start -- cp /proc/self/status seen",
     );
@@ -128,7 +128,7 @@ fn a_program_that_the_command_line_starts_keeps_huge_pages_where_it_advises_them
     let network = Network::up(1, 1);
     network.quorate("key generate ann.key");
     network.quorate("committee found till ann.pub --threshold 1 --key ann.key --yes");
-    network.quorate("decision open till pay --approve --key ann.key --yes");
+    network.quorate("decision open --no-reference till pay --approve --key ann.key --yes");
     let (set_thp_disable, [on, except_advised, none]): (c_int, [c_ulong; 3]) = (41, [1, 2, 0]);
     let executor =
         "executor --state state --committee till --once --from-start -- cp /proc/self/status seen";

@@ -43,7 +43,7 @@ impl Network {
             let proposal = Proposal { next, proposer: author, terms: terms() };
             let ids = [opens[0].id(), opens[1].id(), proposal.id()];
             for open in opens {
-                client.open(open.sign(&keys[0])).await.unwrap();
+                client.open_without_reference(open.sign(&keys[0])).await.unwrap();
             }
             client
                 .vote(Vote::sign(Subject::Decision, epoch, ids[1], Choice::Withdraw, &keys[0]))
@@ -258,7 +258,7 @@ fn the_fleet_committee_changes_a_limit_and_the_status_shows_who_has_reached_it()
                 reference: None,
                 rule: None,
             };
-            client.open(open.sign(&key())).await.map_err(|why| why.to_string())
+            client.open_without_reference(open.sign(&key())).await.map_err(|why| why.to_string())
         })
     };
     network.settle_in("vault");

@@ -107,6 +107,8 @@ impl Desk {
         let inherited = ["TMPDIR", quorate_planted::VARIABLE];
         let inherited = inherited.into_iter().filter_map(|name| Some((name, env::var_os(name)?)));
         shell.env("QUORATE_HOME", self.path("home")).envs(inherited);
+        // Few tests are about references. Those that are, and the manual's examples, unset this.
+        shell.env("QUORATE_NO_REFERENCE", "1");
         shell
     }
 

@@ -30,7 +30,8 @@ impl Desk {
             let command = hex
                 .replace_all(command, |digits: &Captures| real[&digits[0]].clone())
                 .replace('\0', "\n");
-            let (code, output) = self.run(&format!("{exports}echo y | {{\n{command}\n}}"));
+            let (code, output) = self
+                .run(&format!("unset QUORATE_NO_REFERENCE; {exports}echo y | {{\n{command}\n}}"));
             let output = output.replace("[y/N] ", "[y/N] y\n");
             println!("$ {command}\n{output}");
             assert_eq!(code != 0, expected.contains("error:"), "`{command}` exited with {code}");

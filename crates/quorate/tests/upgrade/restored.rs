@@ -150,10 +150,7 @@ fn check_files(version: u32) {
     let status = desk.run(&format!("{quorate} executor status --state executor.db --json")).1;
     assert!(status.contains(&id("held")) && !status.contains(&id("skipped")), "{status}");
 
-    let open = format!("{quorate} decision open treasury unsettled -k alice.key --yes");
-    desk.exits(6, &open, "may have gone through");
     desk.exits(6, &format!("{quorate} submit home/unsettled/*.json"), "interrupted");
-    desk.ok(&open);
 }
 
 /// Returns the command for the new fleet, in the old home.

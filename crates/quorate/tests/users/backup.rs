@@ -69,7 +69,7 @@ async fn work(client: Client, number: u8, approvals: Approvals) -> Result<()> {
             rule: None,
         };
         let id = open.id();
-        client.open(open.sign(&key)).await?;
+        client.open_without_reference(open.sign(&key)).await?;
         let tally =
             client.vote(Vote::sign(Subject::Decision, &live.epoch, id, choice, &key)).await?;
         if tally.outcome == Outcome::Approved {

@@ -34,7 +34,7 @@ pub fn approve_many(desk: &Desk, count: usize, bytes: usize) {
             let open =
                 Open { committee, genesis, opener, terms, payload, reference: None, rule: None }
                     .sign(&keys[0]);
-            client.open(open.clone()).await.unwrap();
+            client.open_without_reference(open.clone()).await.unwrap();
             for key in &keys {
                 let vote = Vote::sign(
                     Subject::Decision,

@@ -100,7 +100,7 @@ impl Desk {
                 };
                 let vote =
                     Vote::sign(Subject::Decision, &view.epoch, open.id(), Choice::Approve, &key);
-                client.open(open.sign(&key)).await.unwrap();
+                client.open_without_reference(open.sign(&key)).await.unwrap();
                 client.vote(vote).await.unwrap();
             }
         };
@@ -396,7 +396,7 @@ fn an_order_takes_no_digits_that_fit_two_decisions() {
             rule: None,
         };
         let twin = std::iter::repeat_with(open).find(|it| it.id().to_string().starts_with(digits));
-        client.open(twin.unwrap().sign(&key)).await.unwrap();
+        client.open_without_reference(twin.unwrap().sign(&key)).await.unwrap();
     });
     let skip = "quorate executor skip t-one --state state.json -y";
     desk.exits(2, &format!("{skip} {digits}"), "2 ids start with");

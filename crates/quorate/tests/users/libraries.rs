@@ -6,7 +6,7 @@ use quorate_daemons::signer::{Case, Daemon, Log, Policy, Verdict};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Clearance, Id, Name, Payload};
 use quorate_session::decisions::NewDecision;
-use quorate_session::error::{Stop, is_unknown};
+use quorate_session::error::Stop;
 use quorate_session::retiring::{Admission, Plan, Planner, Question, Retirement, Reviewer};
 use quorate_session::signing::{Batch, Bundle, Signing};
 use quorate_session::{Session, Settings};
@@ -29,9 +29,15 @@ fn session(desk: &Desk, people: &[&str]) -> Session {
 
 async fn open(session: &Session, text: &'static str) -> Result<Id> {
     let payload = Payload(text.into());
-    let new =
-        NewDecision { committee: name(), payload, reference: None, rule: None, life_ms: None };
-    let (item, _turn) = session.draft_open(new, Signing::Now).await?;
+    let new = NewDecision {
+        committee: name(),
+        payload,
+        reference: None,
+        no_reference: true,
+        rule: None,
+        life_ms: None,
+    };
+    let item = session.draft_open(new, Signing::Now).await?;
     Ok(session.carry_out(item).await?.id().unwrap())
 }
 
@@ -40,9 +46,6 @@ async fn a_program_opens_and_votes_and_shares_its_files_with_the_command_line() 
     let desk = treasury(ONE_NODE);
     let alice = session(&desk, &["alice"]);
     let id = open(&alice, "rent").await?;
-    assert!(is_unknown(&open(&alice, "rent").await.unwrap_err()));
-    desk.exits(6, "quorate decision open treasury rent -y", "may have gone through");
-    alice.forget_reported();
     assert_ne!(open(&alice, "rent").await?, id);
 
     let draft = async |signing| {
@@ -147,7 +150,7 @@ async fn a_program_whose_clock_is_minutes_behind_the_nodes_gets_terms_that_they_
         let (committee, reference, rule) = (name(), None, None);
         let open =
             quorate_protocol::Open { committee, genesis, opener, terms, payload, reference, rule };
-        client.open(open.sign(&key))
+        client.open_without_reference(open.sign(&key))
     };
     assert!(open(quorate_client::terms(&view, 600_000)).await.is_err());
     open(client.terms(&view, 600_000).await?).await?;

@@ -1,125 +1,89 @@
-//! An open with no reference is run again, by a machine that knows nothing of the first.
+//! A job that opens a payment is killed, and is run again by a machine that knows nothing of the first run.
 
-use crate::desk::{Desk, ONE_NODE, treasury};
-use futures_util::future::join_all;
-use quorate_client::{Client, ClusterFile, Options};
-use quorate_crypto::SecretKey;
-use quorate_protocol::{Choice, Config, Link, Member, Open, Payload, Request};
-use std::{collections::BTreeSet, sync::Mutex, time::Duration};
+use crate::desk::{Desk, ONE_NODE, Running, treasury};
+use quorate_protocol::{Failure, Open, Payload, Refusal};
 
-const OPEN: &str = "quorate decision open treasury rent -c net/cluster.toml -k alice.key";
-const EQUAL: &str = "has the same payload";
+/// The desk opts out of references, which a user's shell does not.
+const OPEN: &str = "env -u QUORATE_NO_REFERENCE quorate decision open treasury rent -c net/cluster.toml -k alice.key";
+const ASKS: &str = "give this open a reference";
 
-fn open_decisions(desk: &Desk) -> usize {
-    desk.json("quorate decision list treasury")["decisions"].as_array().unwrap().len()
+fn decisions(desk: &Desk) -> usize {
+    desk.json("quorate decision list treasury --all")["decisions"].as_array().unwrap().len()
 }
 
 #[test]
-fn a_killed_open_is_not_made_again_by_another_machine() {
+fn an_open_needs_a_reference_or_the_word_that_it_needs_none() {
+    let desk = treasury(ONE_NODE);
+    desk.exits(2, &format!("{OPEN} -y"), ASKS);
+    desk.exits(2, &format!("{OPEN} --out file"), ASKS);
+    desk.exits(2, "QUORATE_NO_REFERENCE=0 quorate decision open treasury rent -y", ASKS);
+    assert!(decisions(&desk) == 0 && !desk.path("file").exists());
+    for count in 1..=2 {
+        desk.json(&format!("{OPEN} --no-reference"));
+        assert_eq!(decisions(&desk), count);
+    }
+}
+
+#[test]
+fn so_does_one_by_the_rust_client() {
+    let desk = treasury(ONE_NODE);
+    let key =
+        quorate_keys::read_secret_key(desk.path("alice.key"), quorate_keys::no_passphrase).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = crate::backup::connect(&desk, "net");
+        let view = client.committee("treasury".parse().unwrap()).await.unwrap();
+        let open = Open {
+            committee: view.epoch.committee(),
+            genesis: view.epoch.genesis(),
+            opener: key.public_key(),
+            terms: quorate_client::terms(&view, 600_000),
+            payload: Payload("rent".into()),
+            reference: None,
+            rule: None,
+        };
+        let refused = client.open(open.clone().sign(&key)).await;
+        let asks = matches!(&refused, Err(Failure::Refused(Refusal::Invalid { reason })) if reason.contains(ASKS));
+        assert!(asks && decisions(&desk) == 0, "{refused:?}");
+        client.open_without_reference(open.sign(&key)).await.unwrap();
+    });
+    assert_eq!(decisions(&desk), 1);
+}
+
+#[test]
+fn an_open_that_is_killed_after_its_answer_is_not_made_again() {
     let desk = treasury(ONE_NODE);
     desk.write("key.sh", "[ $1 = sign ] || exec cat bob.pub; kill -TERM $PPID");
-    desk.exits(-1, &format!("exec {OPEN} --approve -y -k 'command:sh key.sh'"), "");
-    desk.exits(2, &format!("QUORATE_HOME=other {OPEN} --approve -y"), EQUAL);
-    desk.exits(2, &format!("QUORATE_HOME=other {OPEN} --out file"), EQUAL);
-    assert_eq!(open_decisions(&desk), 1);
-    desk.json(&format!("QUORATE_HOME=other {OPEN} --reference june"));
-    assert_eq!(open_decisions(&desk), 2);
-}
-
-#[test]
-fn only_an_unreported_decision_of_that_opener_that_may_be_paid_bars_an_equal_one() {
-    let desk = treasury(ONE_NODE);
-    // A long history is searched in another way than a short one.
-    for (payload, others) in [("rent", 0), ("wages", 33)] {
-        desk.ok(&format!(
-            "for n in $(seq {others}); do quorate decision open treasury $n -y; done"
-        ));
-        let open = OPEN.replace("rent", payload);
-        let withdrawn = desk.id(&open);
-        desk.json(&format!("quorate decision withdraw treasury {withdrawn}"));
-        let approved = desk.id(&format!("QUORATE_HOME=other {open} -k bob.key --approve"));
-        desk.exits(2, &format!("{open} -y"), &format!("{approved} {EQUAL} and is approved"));
-        desk.json(&format!("QUORATE_HOME=other {open}"));
-        desk.json(&open.replace("alice", "carol"));
-    }
+    let open = format!("{OPEN} --reference may --approve -y");
+    desk.exits(-1, &format!("exec {open} -k 'command:sh key.sh'"), "");
+    assert_eq!(decisions(&desk), 1);
+    desk.ok(&format!("QUORATE_HOME=other {open}"));
+    assert_eq!(decisions(&desk), 1);
 }
 
 /// The file stands for a request that the network has delayed.
 #[test]
-#[should_panic(expected = "open bug P1: ")]
-fn a_killed_open_that_is_still_on_its_way_is_not_made_again() {
+fn nor_is_one_that_is_still_on_its_way() {
     let desk = treasury(ONE_NODE);
-    desk.ok(&format!("{OPEN} --out delayed && quorate sign delayed -y"));
-    desk.json(&format!("QUORATE_HOME=other {OPEN}"));
-    desk.run("quorate submit delayed");
-    assert_eq!(open_decisions(&desk), 1, "open bug P1: it is made twice");
+    desk.ok(&format!("{OPEN} --reference may --out delayed && quorate sign delayed -y"));
+    desk.json(&format!("QUORATE_HOME=other {OPEN} --reference may"));
+    desk.json("quorate submit delayed");
+    assert_eq!(decisions(&desk), 1);
 }
 
-/// Founds `crowd`, and has `voters` of its members approve each of so many decisions. `0.key` takes no part.
-fn crowd(desk: &Desk, voters: u8, decisions: usize) {
-    let keys = Vec::from_iter((0..=voters).map(|it| SecretKey::from_seed([it; 32])));
-    for (nth, key) in keys.iter().enumerate() {
-        quorate_keys::write_secret_key(desk.path(&format!("{nth}.key")), key, None).unwrap();
+#[test]
+fn one_with_no_reference_that_is_killed_while_it_waits_is_saved_for_a_retry() {
+    let desk = treasury(ONE_NODE);
+    desk.ok(&format!("{OPEN} --no-reference --out rent && quorate sign rent -y"));
+    desk.cluster().pause(0).unwrap();
+    let submit = Running::start(&desk, "quorate submit rent --timeout 5min");
+    desk.ok("timeout 120 sh -c 'until ls home/unsettled/*.json; do sleep 0.05; done'");
+    drop(submit);
+    desk.cluster().resume(0).unwrap();
+    for flaw in ["token_file = 'absent'", "tls = true\nca_file = 'absent'", "not toml"] {
+        desk.write("net/flawed.toml", format!("{flaw}\n{}", desk.read("net/cluster.toml")));
+        let retry = "quorate submit home/unsettled/*.json -c net/flawed.toml --timeout 1s";
+        assert_ne!(desk.run(retry).0, 0, "{flaw}");
     }
-    let others = &keys[1..];
-    let member = |(nth, key): (_, &SecretKey)| {
-        Member::voter(format!("m{nth:03}").parse().unwrap(), key.public_key())
-    };
-    let config = Config::new(keys.iter().enumerate().map(member).collect(), voters.into());
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let options = Options { deadline: Duration::from_secs(90), ..Options::default() };
-        let file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
-        let client = Client::new(&file, options).unwrap();
-        let epoch = client.first_epoch("crowd".parse().unwrap(), config).await.unwrap();
-        let view = client.found(Link::found(epoch, &keys)).await.unwrap();
-        let decide = async |_| {
-            let open = Open {
-                committee: view.epoch.committee(),
-                genesis: view.epoch.genesis(),
-                opener: others[0].public_key(),
-                terms: quorate_client::terms(&view, 600_000),
-                payload: Payload("flood".into()),
-                reference: None,
-                rule: None,
-            };
-            client.open(open.clone().sign(&others[0])).await.unwrap();
-            let votes = others.iter().map(|key| open.vote(&view.epoch, Choice::Approve, key));
-            for counted in join_all(votes.map(|vote| client.vote(vote))).await {
-                counted.unwrap();
-            }
-        };
-        for some in Vec::from_iter(0..decisions).chunks(50 / others.len()) {
-            join_all(some.iter().copied().map(&decide)).await;
-        }
-    });
-}
-
-const OPEN_IN_CROWD: &str = "quorate decision open crowd rent -k 0.key";
-
-/// A page of the history also ends at 4,000 votes.
-#[test]
-fn the_look_sees_past_a_page_that_is_full_of_votes() {
-    let desk = treasury(ONE_NODE);
-    crowd(&desk, 40, 110);
-    let voters = String::from_iter((1..=40).map(|nth| format!(" -k {nth}.key")));
-    desk.json(&format!("{OPEN_IN_CROWD} --approve {voters}"));
-    desk.exits(2, &format!("QUORATE_HOME=other {OPEN_IN_CROWD} -y -c net/cluster.toml"), EQUAL);
-}
-
-#[test]
-fn no_flood_lengthens_the_look_or_hides_an_open_decision_from_it() {
-    /// A slow read may be sent again, so each counts once.
-    static READS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
-    let count = |it: &Request| {
-        use Request::{Certificate, History, Pending};
-        let is_look = matches!(it, History { .. } | Pending { .. } | Certificate { .. });
-        READS.lock().unwrap().extend(is_look.then(|| format!("{it:?}")));
-        true
-    };
-    let desk = treasury(ONE_NODE);
-    crowd(&desk, 1, 3000);
-    let _relay = crate::new_values::serve_relay(&desk, "counted.toml", count, |_| ());
-    desk.json(&format!("{OPEN_IN_CROWD} -c counted.toml"));
-    assert_eq!(READS.lock().unwrap().len(), 3);
-    desk.exits(2, &format!("QUORATE_HOME=other {OPEN_IN_CROWD} -y -c net/cluster.toml"), EQUAL);
+    (0..2).for_each(|_| drop(desk.ok("quorate submit home/unsettled/*.json")));
+    assert_eq!(decisions(&desk), 1);
 }

@@ -30,7 +30,7 @@ fn digits_that_fit_an_ended_decision_and_an_open_one_name_neither() {
     let file = quorate_client::ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
     let open = async {
         let client = quorate_client::Client::new(&file, Default::default()).unwrap();
-        client.open(twin.sign(&alice)).await.unwrap();
+        client.open_without_reference(twin.sign(&alice)).await.unwrap();
     };
     tokio::runtime::Runtime::new().unwrap().block_on(open);
 
@@ -91,100 +91,6 @@ fn certificates_of_one_decision_count_by_its_outcome_and_must_agree_on_that() {
         assert_eq!(found["decision"]["outcome"], "approved");
     }
     desk.exits(7, "quorate verify chain approved rejected", "both approved and rejected");
-}
-
-#[test]
-fn an_open_that_had_no_answer_is_not_signed_again_until_it_has_one() {
-    let desk = treasury(ONE_NODE);
-    let open = "quorate decision open treasury rent -y";
-    desk.ok(&format!("{open} --out rent && quorate sign rent -y"));
-    desk.cluster().pause(0).unwrap();
-    let said = desk.exits(6, "quorate submit rent --timeout 300ms", "may have gone through");
-    desk.cluster().resume(0).unwrap();
-
-    let retry = said.split('`').find(|it| it.starts_with("quorate submit")).unwrap();
-    desk.exits(6, open, retry);
-    desk.ok(retry);
-    let count =
-        || desk.json("quorate decision list treasury")["decisions"].as_array().unwrap().len();
-    assert_eq!(count(), 1);
-    desk.ok(open);
-    assert_eq!(count(), 2);
-}
-
-/// Signing it again is refused, and the command that the refusal names leaves one decision.
-fn settle_a_killed_open(desk: &Desk) {
-    let open = "quorate decision open treasury rent -y";
-    let said = desk.exits(6, open, "may have gone through");
-    desk.ok(said.split('`').find(|it| it.starts_with("quorate submit")).unwrap());
-    let listed = desk.json("quorate decision list treasury");
-    assert_eq!(listed["decisions"].as_array().unwrap().len(), 1);
-    desk.ok(open);
-}
-
-#[test]
-fn an_open_that_is_killed_while_it_waits_is_not_signed_again() {
-    let desk = treasury(ONE_NODE);
-    desk.ok("quorate decision open treasury rent --out rent && quorate sign rent -y");
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let file = quorate_client::ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
-    let (node, address) = (&file.nodes[0].address, silent.local_addr().unwrap().to_string());
-    desk.write("net/silent.toml", desk.read("net/cluster.toml").replace(node, &address));
-    let submit = Running::start(&desk, "quorate submit rent --timeout 5min -c net/silent.toml");
-    silent.set_nonblocking(true).unwrap();
-    let accept = |_| {
-        std::thread::sleep(std::time::Duration::from_millis(50));
-        silent.accept().ok()
-    };
-    let _connection = (0..2400).find_map(accept).expect("it sends the open");
-    drop(submit);
-    settle_a_killed_open(&desk);
-}
-
-#[test]
-fn a_retry_that_never_reaches_its_shard_leaves_an_open_unsettled() {
-    let desk = treasury(ONE_NODE);
-    desk.write("key.sh", "[ $1 = sign ] || exec cat bob.pub; kill -TERM $PPID");
-    let keys = "-k alice.key -k 'command:sh key.sh'";
-    desk.exits(-1, &format!("exec quorate decision open treasury rent --approve -y {keys}"), "");
-    for flaw in ["token_file = 'absent'", "tls = true\nca_file = 'absent'", "not toml"] {
-        desk.write("net/flawed.toml", format!("{flaw}\n{}", desk.read("net/cluster.toml")));
-        let retry = "quorate submit home/unsettled/*.json -c net/flawed.toml --timeout 1s";
-        assert_ne!(desk.run(retry).0, 0, "{flaw}");
-        desk.exits(6, "quorate decision open treasury rent -y", "an earlier open");
-    }
-    settle_a_killed_open(&desk);
-}
-
-#[test]
-fn an_open_that_is_killed_between_its_answer_and_its_report_is_not_signed_again() {
-    let desk = treasury(ONE_NODE);
-    desk.write("key.sh", "[ $1 = sign ] || exec cat bob.pub; kill -TERM $PPID");
-    let keys = "-k alice.key -k 'command:sh key.sh'";
-    desk.exits(-1, &format!("exec quorate decision open treasury rent --approve -y {keys}"), "");
-    settle_a_killed_open(&desk);
-}
-
-#[test]
-fn an_open_waits_for_an_equal_one_that_runs_and_goes_on_only_if_that_reports() {
-    for (end, code, decisions) in [("exit 1", 0, 2), ("kill $PPID", 6, 1)] {
-        let desk = treasury(ONE_NODE);
-        // The first open has been answered, and stays unreported while this key is asked for its vote.
-        let pause = "touch asked; until [ -e go ]; do sleep 0.05; done";
-        desk.write("key.sh", format!("[ $1 = sign ] || exec cat bob.pub; {pause}; {end}"));
-        let open = "quorate decision open treasury rent -y --timeout 5min -k alice.key";
-        let _first = Running::start(&desk, &format!("{open} --approve -k 'command:sh key.sh'"));
-        desk.ok("timeout 120 sh -c 'until [ -e asked ]; do sleep 0.05; done'");
-        desk.exits(
-            code,
-            &format!(
-                "{open} 2> notes & until [ -s notes ]; do sleep 0.05; done; touch go; wait $!"
-            ),
-            "",
-        );
-        let listed = desk.json("quorate decision list treasury --all")["decisions"].take();
-        assert_eq!(listed.as_array().unwrap().len(), decisions);
-    }
 }
 
 #[test]
@@ -321,18 +227,6 @@ fn a_file_cannot_ask_for_an_approval_that_its_review_does_not_show() {
     desk.exits(7, "quorate sign open -y", "was altered");
 }
 
-#[test]
-fn an_open_that_cannot_be_noted_needs_a_reference() {
-    let desk = treasury(ONE_NODE);
-    for folder in ["home/unsettled", "home/unsettled-opens"] {
-        desk.ok(&format!("rm -rf home/unsettled*; touch {folder}"));
-        desk.exits(1, "quorate decision open treasury rent -y", "nothing was sent");
-        desk.json("quorate decision open treasury rent --reference may");
-    }
-    let listed = desk.json("quorate decision list treasury");
-    assert_eq!(listed["decisions"].as_array().unwrap().len(), 1);
-}
-
 /// Two inputs of a 48-bit hash with one output. Only the end of each trail is kept, to save memory.
 fn collision(hash: impl Fn(u64) -> u64) -> [u64; 2] {
     let step = |&(_, it): &(u64, u64)| (it % 4096 != 0).then(|| (it, hash(it)));
@@ -360,7 +254,7 @@ fn a_vote_by_the_shown_digits_goes_to_no_twin_that_has_replaced_its_decision() {
     let open = |it: Open| {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let client = quorate_client::Client::new(&file, Default::default()).unwrap();
-            client.open(it.sign(&alice)).await.unwrap();
+            client.open_without_reference(it.sign(&alice)).await.unwrap();
         })
     };
     let id = read.id().to_string();

@@ -22,6 +22,7 @@ const env = {
   LC_ALL: "C.UTF-8",
   QUORATE_CLUSTER: "net/cluster.toml",
   QUORATE_HOME: "home",
+  QUORATE_NO_REFERENCE: "1",
 };
 
 /** @type {(program: string, ...args: string[]) => Promise<string>} */

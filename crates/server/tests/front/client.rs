@@ -130,7 +130,7 @@ async fn a_caller_hears_not_admitted_only_if_no_try_was() {
         (Unknown::SHED, Unknown::Busy),
     ] {
         cluster.answer(move |_| Some(Err(said.clone().into())));
-        assert_eq!(client.open(open(0)).await, Err(heard.into()));
+        assert_eq!(client.open_without_reference(open(0)).await, Err(heard.into()));
     }
 }
 
@@ -204,7 +204,7 @@ async fn a_full_client_and_an_oversized_request_answer_at_once() {
     let cluster = Cluster::of(1).await;
     cluster.script(0, |_| None);
     let client = cluster.client_with(Options { max_pending: 3, ..Options::default() }).await;
-    let oversized = client.open(open(quorate_api::MAX_REQUEST_BYTES)).await;
+    let oversized = client.open_without_reference(open(quorate_api::MAX_REQUEST_BYTES)).await;
     assert!(matches!(oversized, Err(Failure::Refused(Refusal::Invalid { .. }))));
     let (sender, mut answers) = client.bulk();
     sender.submit(votes(4));

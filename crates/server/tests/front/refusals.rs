@@ -16,7 +16,7 @@ type Call = JoinHandle<Result<Opened, Failure>>;
 
 fn send_open(client: &Client) -> Call {
     let client = client.clone();
-    tokio::spawn(async move { client.open(open(0)).await })
+    tokio::spawn(async move { client.open_without_reference(open(0)).await })
 }
 
 fn answer_all(cluster: &Cluster, answer: Answer) {
@@ -85,7 +85,7 @@ async fn the_doubt_outlasts_the_call_and_touches_no_other_request() {
     let (cluster, client, call) = delayed_and_frozen().await;
     let (node, client) = (&cluster.nodes[1], client.via(1));
     call.abort();
-    assert_eq!(client.open(open(1)).await, Err(FROZEN.into()));
+    assert_eq!(client.open_without_reference(open(1)).await, Err(FROZEN.into()));
     assert_unsettled(outcome_at_deadline(send_open(&client), node).await);
 }
 
@@ -120,7 +120,7 @@ async fn a_connection_that_never_opened_leaves_no_doubt() {
     dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
     cluster.file.nodes[0].address = dead.local_addr().unwrap().to_string();
     let client = Client::new(&cluster.file, Options { via: Some(0), ..patient() }).unwrap();
-    assert_eq!(client.open(open(0)).await, Err(FROZEN.into()));
+    assert_eq!(client.open_without_reference(open(0)).await, Err(FROZEN.into()));
 }
 
 #[tokio::test]

@@ -156,7 +156,7 @@ impl Session {
             Err(other) => other,
         });
         match &result {
-            Ok(_) => self.settle(unsettled),
+            Ok(_) => unsettled.forget(),
             Err(why) if !is_unanswered(why) => unsettled.forget(),
             Err(_) => {
                 let what = item.item().map_or("it".into(), |(_, id)| id.to_string());

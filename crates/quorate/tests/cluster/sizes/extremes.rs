@@ -87,7 +87,7 @@ async fn valid_requests(client: &Client) -> Vec<Request> {
         rule: None,
     };
     let (decision, open) = (open.id(), open.sign(&new[0]));
-    client.open(open.clone()).await.unwrap();
+    client.open_without_reference(open.clone()).await.unwrap();
     let vote = |key| Vote::sign(Subject::Decision, &live.epoch, decision, Choice::Approve, key);
     try_join_all(new[..MAX_MEMBERS].iter().map(|key| client.vote(vote(key)))).await.unwrap();
     let tally = client.decision(committee, decision).await.unwrap().tally;
