@@ -19,7 +19,7 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     for request in &STORY.next {
         match shard.serve(request) {
             Some(Ok(Reply::Chain(chain))) => {
-                chain.verify(&trust, None).expect("or no mutation of it would get far");
+                chain.verify_any_genesis(&trust).expect("or no mutation of it would get far");
                 epochs.extend(chain.links.iter().map(|link| link.epoch().clone()))
             }
             Some(Ok(Reply::Certificate(certificate))) => found = Some(certificate),
@@ -35,7 +35,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Truth { trust, epochs, certificate: real } = &*TRUTH;
     if let Some(chain) = decode::<Chain>(input) {
         for trusted in [None, Some(&STORY.first)] {
-            if chain.verify(trust, trusted).is_ok() {
+            if chain.verify_unpinned(trust, trusted, &Default::default()).is_ok() {
                 assert!(chain.links.iter().all(|link| epochs.contains(link.epoch())));
             }
         }

@@ -45,6 +45,8 @@ pub enum ProofError {
     Link(EpochNumber, LinkError),
     #[error("epoch {0}: {1}")]
     Epoch(EpochNumber, EpochError),
+    #[error("the chain has another genesis")]
+    OtherGenesis,
     #[error("the chain does not hold the trusted epoch {0}")]
     MissesTrusted(EpochNumber),
     #[error(
@@ -215,16 +217,28 @@ impl Chain {
         check_undated(rest)
     }
 
-    /// Returns the last epoch. The chain starts at its genesis, or just after `trusted`; a chain
-    /// from the genesis must pass through `trusted`, if that is given.
+    /// Returns the last epoch of a chain that starts at `genesis`. Anyone can found a committee under a
+    /// free name, so get that hash from its members, and never from the chain.
     ///
     /// It must reach its own `live`, since the pages that it lacks may hold a freeze or a revocation.
-    pub fn verify(&self, trust: &Trust, trusted: Option<&Epoch>) -> Result<Arc<Epoch>, ProofError> {
-        self.verify_with(trust, trusted, &BulkVerifier::default())
+    pub fn verify(&self, trust: &Trust, genesis: Hash) -> Result<Arc<Epoch>, ProofError> {
+        let last = self.verify_any_genesis(trust)?;
+        if last.genesis() == genesis { Ok(last) } else { Err(ProofError::OtherGenesis) }
     }
 
-    /// The same with a verifier that may have met its keys, as in the chains of one firm.
-    pub fn verify_with(
+    /// The same for a chain that starts just after `trusted`, or passes through it from the genesis.
+    pub fn verify_after(&self, trust: &Trust, trusted: &Epoch) -> Result<Arc<Epoch>, ProofError> {
+        self.verify_unpinned(trust, Some(trusted), &BulkVerifier::default())
+    }
+
+    /// Shows only that *some* committee has this chain. Pay nothing on it.
+    pub fn verify_any_genesis(&self, trust: &Trust) -> Result<Arc<Epoch>, ProofError> {
+        self.verify_unpinned(trust, None, &BulkVerifier::default())
+    }
+
+    /// Either of those two, with a verifier that may have met its keys. Without `trusted`, the caller must
+    /// compare the genesis.
+    pub fn verify_unpinned(
         &self,
         trust: &Trust,
         trusted: Option<&Epoch>,
@@ -235,7 +249,7 @@ impl Chain {
         if last < live { Err(ProofError::CutShort { last, live }) } else { Ok(epoch) }
     }
 
-    /// As [`Chain::verify`], but more pages may follow, so judge no approval by the result.
+    /// As [`Chain::verify_unpinned`], but more pages may follow, so judge no approval by the result.
     pub fn verify_page(
         &self,
         trust: &Trust,

@@ -125,7 +125,7 @@ async fn carry_on<'a>(
         let chain = client.chain(committee.name(), None).await?;
         // A revived node signs with a key that only the roster's history shows.
         let trust = client.trust_for(&chain.receipt).await?;
-        assert_eq!(chain.verify(&trust, Some(&reported))?, committee.live.epoch);
+        assert_eq!(chain.verify_after(&trust, &reported)?, committee.live.epoch);
         anyhow::Ok(())
     };
     try_join_all(committees.map(one)).await.map(drop)

@@ -431,7 +431,11 @@ fn chains() {
         ("a forged proposal", served(&[one, &unsigned]), None, false),
     ]
     .map(|(what, chain, trusted, valid)| {
-        assert_eq!(chain.verify(&trust(), trusted).is_ok(), valid, "{what}");
+        assert_eq!(
+            chain.verify_unpinned(&trust(), trusted, &Default::default()).is_ok(),
+            valid,
+            "{what}"
+        );
         json!({"what": what, "chain": chain, "trusted": trusted, "valid": valid})
     });
     check("chains.json", json!({"trust": trust(), "cases": cases}));
@@ -807,7 +811,7 @@ fn chains_with_safeguards() -> Vec<Value> {
     ];
     let cases = valid.map(|it| (it, true)).into_iter().chain(invalid.map(|it| (it, false)));
     Vec::from_iter(cases.map(|((what, chain), valid)| {
-        assert_eq!(chain.verify(&trust(), None).is_ok(), valid, "{what}");
+        assert_eq!(chain.verify_any_genesis(&trust()).is_ok(), valid, "{what}");
         json!({"what": what, "chain": chain, "trusted": null, "valid": valid})
     }))
 }
@@ -921,7 +925,7 @@ fn revocations() {
         ("a revocation is swapped", then(marked(bob.config(), false, &["mallory"])), false),
     ]
     .map(|(what, chain, valid)| {
-        assert_eq!(chain.verify(&trust(), None).is_ok(), valid, "{what}");
+        assert_eq!(chain.verify_any_genesis(&trust()).is_ok(), valid, "{what}");
         json!({"what": what, "chain": chain, "trusted": null, "valid": valid})
     });
 
@@ -1010,7 +1014,7 @@ fn generations() {
     let chains = shown.map(|(what, id)| {
         let founding = genesis(first, &["alice", "bob", "carol", "bot"]);
         let chain = chain(&[&founding, &link_showing(id)], "node").with_births(&births);
-        let valid = chain.verify(&trust(), None).is_ok();
+        let valid = chain.verify_any_genesis(&trust()).is_ok();
         assert_eq!(valid, id == Some(last), "{what}");
         json!({"what": what, "chain": chain, "trusted": null, "valid": valid})
     });

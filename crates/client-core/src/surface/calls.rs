@@ -289,7 +289,7 @@ pub(super) fn verify_chain(
     genesis: Option<Genesis>,
 ) -> Result<Vec<Hash>, Error> {
     check_giver(trust, &chain.receipt)?;
-    let head = chain.verify(trust, trusted)?;
+    let head = chain.verify_unpinned(trust, trusted, &Default::default())?;
     require!(
         genesis.is_some() || trusted.is_some(),
         "give a genesis or a trusted epoch, since anyone can found a committee under a free name"

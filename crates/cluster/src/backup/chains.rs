@@ -21,7 +21,7 @@ pub fn read_chains(path: &Path, trust: &Trust) -> Result<Vec<Chain>> {
             let bare = value.contains_key("links").then(|| std::mem::take(&mut value).into());
             if let Some(chain) = bare.or(value.remove("chain")) {
                 let chain: Chain = serde_json::from_value(chain)?;
-                match chain.verify(&trust, None) {
+                match chain.verify_any_genesis(&trust) {
                     Err(why @ ProofError::CutShort { last, .. }) => {
                         bail!("{why}; if the rest is lost for good, change `live` to {last}")
                     }

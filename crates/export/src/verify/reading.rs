@@ -179,7 +179,8 @@ impl<'a> Verifier<'a> {
     }
 
     fn take_chain(&mut self, chain: Chain) -> Result<()> {
-        let last = chain.verify_with(&self.trust, None, &self.signatures).map_err(proof_error)?;
+        let last =
+            chain.verify_unpinned(&self.trust, None, &self.signatures).map_err(proof_error)?;
         let (committee, genesis) = (last.committee(), last.genesis());
         self.section.last = Some(last.clone());
         let pin = self.pins.get(last.network(), committee)?;

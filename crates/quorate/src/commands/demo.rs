@@ -191,7 +191,10 @@ async fn tell(cluster: &LocalCluster, pause: Duration) -> Result<()> {
 
     step("Anyone can check all this offline, from the members' own signatures.").await?;
     let (chain, trust) = (client.chain(treasury, None).await?, file.trust());
-    say("the chain", format!("verified up to epoch {}", chain.verify(&trust, None)?.number()))?;
+    say(
+        "the chain",
+        format!("verified up to epoch {}", chain.verify(&trust, first.epoch.genesis())?.number()),
+    )?;
     let mut certificate = client.certificate(treasury, payment).await?;
     let verifier = BulkVerifier::default();
     let outcome = certificate.verify(&trust, chain.links[0].epoch(), &verifier)?;

@@ -181,7 +181,7 @@ fn batched_chain() -> Value {
     proposal.signature = signed("pia", 1);
     let chain =
         chain(&[&Link::genesis(first().into(), all(0)), &Link::rotation(proposal, all(2))], "node");
-    chain.verify(&trust(), None).unwrap();
+    chain.verify_any_genesis(&trust()).unwrap();
     json!({"what": "founded and rotated by one batch", "chain": chain, "trusted": null, "valid": true})
 }
 

@@ -164,7 +164,7 @@ fn chains(first: &Epoch) -> Vec<Value> {
     ];
     let judge = |(what, links, valid): (&str, Vec<Link>, bool)| {
         let chain = chain(&Vec::from_iter([&founding].into_iter().chain(&links)), "node");
-        assert_eq!(chain.verify(&trust(), None).is_ok(), valid, "{what}");
+        assert_eq!(chain.verify_any_genesis(&trust()).is_ok(), valid, "{what}");
         json!({"what": what, "chain": chain, "trusted": null, "valid": valid})
     };
     cases.map(judge).into()

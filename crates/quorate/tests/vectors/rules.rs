@@ -101,7 +101,7 @@ fn rules() {
         let reported = Reported { key: stolen, by: reports.iter().map(|it| it.key).collect() };
         let epoch = first.stopped(reported).unwrap().into();
         let chain = chain(&[&founding, &Link::Stop { epoch, reports, activated_ms: None }], "node");
-        assert_eq!(chain.verify(&trust(), None).is_ok(), valid, "{what}");
+        assert_eq!(chain.verify_any_genesis(&trust()).is_ok(), valid, "{what}");
         json!({"what": what, "chain": chain, "trusted": null, "valid": valid})
     });
     let epochs = [first, &live].map(

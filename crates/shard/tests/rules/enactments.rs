@@ -33,7 +33,7 @@ fn a_thief_with_a_copy_of_a_needed_key_can_neither_reject_nor_withdraw_nor_crowd
     let thief = || [Choice::Reject, Choice::Withdraw].map(|it| item.vote('m', it)).to_vec();
     shard.run_together([thief(), vec![Request::Enact(removal.clone().into())], thief()].concat());
     assert_eq!(shard.outcome(&item), Executed);
-    assert_eq!(shard.chain().verify(&shard.trust(), None), Ok(shard.live()));
+    assert_eq!(shard.chain().verify_any_genesis(&shard.trust()), Ok(shard.live()));
     shard.restart();
     assert_eq!(enact(&mut shard, &removal), Ok(Executed));
     shard.disk.archive.clear();
@@ -83,7 +83,7 @@ fn it_completes_a_proposal_that_was_sent_before_and_overturns_no_vote() {
         let before = shard.read(&item);
         assert_eq!(enact(&mut shard, &whole), result);
         assert_eq!(shard.read(&item) == before, result != Ok(Executed));
-        shard.chain().verify(&shard.trust(), None).unwrap();
+        shard.chain().verify_any_genesis(&shard.trust()).unwrap();
     }
 }
 

@@ -137,7 +137,7 @@ fn race(first: Seats, steps: Vec<Step>) {
             (epochs.len(), epochs[epochs.len() - 1].config())
         );
     }
-    assert_eq!(shard.chain().verify(&shard.trust(), None), Ok(shard.live()));
+    assert_eq!(shard.chain().verify_any_genesis(&shard.trust()), Ok(shard.live()));
 }
 
 proptest! {

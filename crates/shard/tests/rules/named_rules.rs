@@ -126,7 +126,7 @@ fn every_way_to_vote_agrees_with_the_evaluator_while_the_rules_rotate() {
         shard.restart();
     }
     let (trust, live) = (shard.trust(), shard.live());
-    assert_eq!(shard.chain().verify(&trust, None), Ok(live.clone()));
+    assert_eq!(shard.chain().verify_any_genesis(&trust), Ok(live.clone()));
     for Trial { item, evaluator, yes, no, .. } in trials {
         let (tally, mut proof) = (shard.tally(&item), shard.certificate(&item));
         let outcome = evaluator.outcome(&yes, &no);
@@ -256,5 +256,5 @@ fn a_seat_without_weight_that_could_block_every_rule_freezes_by_its_report() {
         shard.run(Request::Report(report.into())).unwrap();
         assert_eq!(shard.live().config().frozen, freezes);
     }
-    assert_eq!(shard.chain().verify(&shard.trust(), None), Ok(shard.live()));
+    assert_eq!(shard.chain().verify_any_genesis(&shard.trust()), Ok(shard.live()));
 }

@@ -19,7 +19,9 @@ fn a_chain_with_a_gap_a_repeat_or_a_swap_fails() {
     let (shard, chain) = four_epochs();
     let verify = |order: &[usize]| {
         let links = order.iter().map(|at| chain.links[*at].clone()).collect();
-        Chain { links, ..chain.clone() }.verify(&shard.trust(), None).map(|last| last.number())
+        Chain { links, ..chain.clone() }
+            .verify_any_genesis(&shard.trust())
+            .map(|last| last.number())
     };
     assert_eq!(verify(&[0, 1, 2, 3]), Ok(4));
     for order in [&[0, 2, 3][..], &[0, 1, 1, 2, 3], &[0, 2, 1, 3], &[1, 2, 3]] {
@@ -34,10 +36,10 @@ fn a_chain_must_reach_the_epoch_that_is_already_trusted() {
     let (mut shard, old) = four_epochs();
     shard.rotate(config("de", 2));
     let (trust, live) = (shard.trust(), shard.live());
-    assert_eq!(old.verify(&trust, Some(&live)), Err(ProofError::MissesTrusted(5)));
+    assert_eq!(old.verify_after(&trust, &live), Err(ProofError::MissesTrusted(5)));
     let mut rest = shard.chain();
     rest.links.drain(..4);
-    assert_eq!(rest.verify(&trust, Some(old.links[3].epoch())), Ok(live));
+    assert_eq!(rest.verify_after(&trust, old.links[3].epoch()), Ok(live));
 }
 
 #[test]
@@ -48,7 +50,7 @@ fn one_approval_listed_twice_is_not_two() {
     };
     (approvals[1], approvals[2]) = (approvals[0].clone(), approvals[0].clone());
     assert_eq!(
-        chain.verify(&shard.trust(), None),
+        chain.verify_any_genesis(&shard.trust()),
         Err(ProofError::Link(2, LinkError::NotApproved))
     );
 }
@@ -66,7 +68,7 @@ fn a_fully_signed_stale_proposal_is_not_a_chain() {
     assert_eq!(fork.check(Some(&first), &VERIFIER), Ok(()));
     chain.receipt = Receipt::new(key('b'), &Chain::receipt_message(fork.epoch()));
     chain.links.splice(1.., [Arc::new(fork)]);
-    assert_eq!(chain.verify(&shard.trust(), None), Err(ProofError::Receipt));
+    assert_eq!(chain.verify_any_genesis(&shard.trust()), Err(ProofError::Receipt));
 }
 
 #[test]
@@ -166,4 +168,13 @@ fn a_certificate_says_when_each_vote_was_logged_under_its_receipt() {
     assert!(verifies(|_| {}));
     assert!(!verifies(|it| it.voted_ms[0] += 1) && !verifies(|it| it.voted_ms.clear()));
     assert!(!verifies(|it| it.approvals.swap(0, 1)));
+}
+
+#[test]
+fn the_chain_of_a_namesake_does_not_verify_under_the_real_genesis() {
+    let [mut real, mut namesake] = ["ab", "m"].map(|members| Shard::new(members, 1));
+    let (genesis, trust) = (real.live().genesis(), real.trust());
+    assert_eq!(real.chain().verify(&trust, genesis), Ok(real.live()));
+    assert_eq!(namesake.chain().verify_any_genesis(&trust), Ok(namesake.live()));
+    assert_eq!(namesake.chain().verify(&trust, genesis), Err(ProofError::OtherGenesis));
 }

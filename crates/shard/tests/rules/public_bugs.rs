@@ -78,7 +78,7 @@ fn shifting_seats_confuse_nothing() {
     assert_eq!(shard.approve(&decision, "ca"), Approved);
     let (trust, certificate) = (shard.trust(), shard.certificate(&decision));
     assert_eq!(certificate.verify(&trust, &decision.epoch, &Default::default()), Ok(Approved));
-    assert_eq!(shard.chain().verify(&trust, None), Ok(shard.live()));
+    assert_eq!(shard.chain().verify_any_genesis(&trust), Ok(shard.live()));
 }
 
 /// Cosmos 11531 and Safe service 736.

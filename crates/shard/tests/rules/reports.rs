@@ -111,7 +111,7 @@ fn accusation(key: &PublicKey) -> Option<Nonce> {
 }
 
 pub fn verifies(shard: &mut Shard) {
-    assert_eq!(shard.chain().verify(&shard.trust(), None), Ok(shard.live()));
+    assert_eq!(shard.chain().verify_any_genesis(&shard.trust()), Ok(shard.live()));
 }
 
 #[test]

@@ -59,7 +59,7 @@ fn a_rotation_waits_out_the_old_epochs_delay_and_its_link_shows_that() {
     assert_eq!(shard.vote(&proposal, 'e', Veto), Err(Refusal::ProposalEnded { outcome: Executed }));
 
     let chain = shard.chain();
-    chain.verify(&shard.trust(), None).unwrap();
+    chain.verify_any_genesis(&shard.trust()).unwrap();
     let wait = chain.links[1].wait().unwrap();
     assert_eq!((wait.approved_ms, wait.vetoes.len()), (approved_ms, 1));
     let before = shard.read(&proposal);
@@ -138,7 +138,7 @@ fn only_a_bare_freeze_skips_the_wait() {
     }
     assert_eq!(shard.outcome(&waiting), Stale);
     shard.serve(DELAY_MS);
-    assert_eq!(shard.chain().verify(&shard.trust(), None).unwrap().number(), 3);
+    assert_eq!(shard.chain().verify_any_genesis(&shard.trust()).unwrap().number(), 3);
 }
 
 #[test]
@@ -153,7 +153,10 @@ fn guardians_replace_a_lost_quorum_after_their_own_delay() {
     shard.serve(2 * DELAY_MS - 1);
     assert_eq!(shard.outcome(&recovery), Open);
     shard.serve(DELAY_MS);
-    assert_eq!(unstamped(&shard.chain().verify(&shard.trust(), None).unwrap()), guarded("amn", 2));
+    assert_eq!(
+        unstamped(&shard.chain().verify_any_genesis(&shard.trust()).unwrap()),
+        guarded("amn", 2)
+    );
 }
 
 #[test]
@@ -202,7 +205,7 @@ fn clocks_a_year_ahead_neither_open_a_lock_nor_hold_it_once_corrected() {
     shard.command(Command::SetTimeBack);
     shard.serve(DELAY_MS);
     assert_eq!(shard.outcome(&proposal), Executed);
-    shard.chain().verify(&shard.trust(), None).unwrap();
+    shard.chain().verify_any_genesis(&shard.trust()).unwrap();
 }
 
 #[test]
@@ -252,7 +255,7 @@ fn a_founder_cannot_choose_the_time_of_activation() {
     assert_eq!(shard.chain().links[0].activated_ms(), None, "not unless it is asked for");
     let request = Request::Chain { committee: shard.name, from: 1, limit: 1, times: true };
     let Ok(Reply::Chain(chain)) = shard.run(request) else { panic!("no chain") };
-    chain.verify(&shard.trust(), None).unwrap();
+    chain.verify_any_genesis(&shard.trust()).unwrap();
     assert_eq!(chain.links[0].activated_ms(), Some(shard.now));
 }
 

@@ -48,7 +48,7 @@ fn forge_under_faults(seed: u64, first_level: fleet::Level) {
     assert_none_stopped(&mut script);
     let read = Request::Chain { committee: script.name, from: 1, limit: 100, times: false };
     let Ok(Reply::Chain(chain)) = script.insist(0, read) else { panic!("no chain") };
-    assert_eq!(chain.verify(&script.world.charter.trust(), None), Ok(script.epoch));
+    assert_eq!(chain.verify_any_genesis(&script.world.charter.trust()), Ok(script.epoch));
 }
 
 fn forge_under_a_fault(script: &mut Script, rng: &mut SmallRng, forged: &Request) {

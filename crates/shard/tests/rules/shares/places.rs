@@ -60,7 +60,7 @@ fn nothing_that_hostile_seats_propose_or_vote_keeps_out_a_replacement() {
     assert!(matches!(pending, Ok(Reply::Items(it)) if it.proposals[0].id == removal.id));
 
     assert_eq!(shard.approve(&removal, "Z"), Executed);
-    assert_eq!(shard.chain().verify(&shard.trust(), None), Ok(shard.live()));
+    assert_eq!(shard.chain().verify_any_genesis(&shard.trust()), Ok(shard.live()));
     (0..2).for_each(|_| fill(&mut shard));
     assert_eq!(shard.state.resident_items(), 100, "only the hog's are left");
     assert_eq!(shard.outcome(&litter[8]), Stale);
