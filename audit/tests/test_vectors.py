@@ -9,9 +9,9 @@ from quorate_audit import proofs, signing, wire
 from quorate_audit.record import Trust
 from quorate_audit.wire import Json
 
-VECTORS, RULES = (
+VECTORS, RULES, FOUNDINGS = (
     json.loads((Path(__file__).parents[2] / "vectors" / name).read_text())
-    for name in ("reports.json", "rules.json")
+    for name in ("reports.json", "rules.json", "foundings.json")
 )
 ENVELOPES = json.loads((Path(__file__).parents[2] / "vectors" / "envelopes.json").read_text())
 SIGNED = json.loads((Path(__file__).parents[2] / "vectors" / "signed-reads.json").read_text())
@@ -36,7 +36,16 @@ def test_epochs_have_their_hashes() -> None:
         assert wire.epoch_hash(case["epoch"]) == case["hash"]
 
 
-@pytest.mark.parametrize("case", VECTORS["cases"] + RULES["chains"], ids=lambda case: case["what"])
+def test_a_stamp_names_its_generation_and_is_no_revoked_key() -> None:
+    for case in FOUNDINGS["epochs"]:
+        assert wire.epoch_hash(case["epoch"]) == case["hash"]
+        assert wire.listed(case["epoch"]) == [wire.stamp(case["generation_id"])]
+        assert not wire.revoked(case["epoch"])
+
+
+@pytest.mark.parametrize(
+    "case", VECTORS["cases"] + RULES["chains"] + FOUNDINGS["chains"], ids=lambda case: case["what"]
+)
 def test_a_chain_gets_its_verdict(case: Json) -> None:
     trust, links = Trust(VECTORS["trust"]["network"], [], 1), case["chain"]["links"]
     parents = [None, *map(wire.epoch_of_link, links)]

@@ -37,6 +37,7 @@ CHAINS, CERTIFICATES, ROSTERS = load("chains"), load("certificates"), load("rost
 SAFEGUARDS, REVOCATIONS = load("safeguards"), load("revocations")
 REPORTS, RULES = load("reports"), load("rules")
 GENERATIONS, ENVELOPES = load("generations"), load("envelopes")
+FOUNDINGS = load("foundings")
 
 
 def each(cases):
@@ -77,6 +78,7 @@ def test_epoch_hashes():
         + REVOCATIONS["epochs"]
         + REPORTS["epochs"]
         + RULES["epochs"]
+        + FOUNDINGS["epochs"]
     ):
         assert parse(vector["epoch"], Epoch).hash == vector["hash"]
 
@@ -144,6 +146,7 @@ def test_invalid_epoch(case):
     + RULES["chains"]
     + ENVELOPES["chains"]
     + GENERATIONS["chains"]
+    + FOUNDINGS["chains"]
 )
 def test_chain(case):
     trust, chain = parse(CHAINS["trust"], Trust), parse(case["chain"], Chain)

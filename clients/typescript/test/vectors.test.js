@@ -50,7 +50,7 @@ async function assertSigns(vector, message) {
 }
 
 each(
-  "messages.epochs safeguards.epochs revocations.epochs reports.epochs rules.epochs",
+  "messages.epochs safeguards.epochs revocations.epochs reports.epochs rules.epochs foundings.epochs",
   ({ epoch, hash }) => assert.equal(hashOf(epoch), hash),
 );
 
@@ -103,7 +103,7 @@ each("signatures.signatures envelopes.signatures", ({ key, message, signature, v
 });
 
 each(
-  "chains.cases safeguards.cases revocations.cases reports.cases generations.chains rules.chains envelopes.chains",
+  "chains.cases safeguards.cases revocations.cases reports.cases generations.chains rules.chains foundings.chains envelopes.chains",
   ({ chain, trusted, valid, what }, { trust }) =>
     judged(valid, () => verifyChain(chain, clusterOf(trust), trusted ? { trusted } : "any"), what),
 );

@@ -4,6 +4,8 @@
 mod clients;
 #[path = "last_release/floor.rs"]
 mod floor;
+#[path = "last_release/foundings.rs"]
+mod foundings;
 #[allow(dead_code, reason = "the tests in `cluster` use the rest")]
 #[path = "cluster/harness.rs"]
 mod harness;

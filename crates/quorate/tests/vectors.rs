@@ -5,6 +5,8 @@
 
 #[path = "vectors/envelopes.rs"]
 mod envelopes;
+#[path = "vectors/foundings.rs"]
+mod foundings;
 #[path = "vectors/reports.rs"]
 mod reports;
 #[path = "vectors/rules.rs"]
