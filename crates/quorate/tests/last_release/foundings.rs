@@ -12,7 +12,8 @@ fn both_releases_found_until_the_upgrade_is_finished_and_the_last_reads_all_that
         format!(r#""${by}" committee found {name} a.pub --threshold 1 -k a.key -y --timeout 60s"#)
     };
     for upgraded in 0..=3 {
-        for (by, nth) in ["old", "new"].into_iter().flat_map(|by| (0..4).map(move |nth| (by, nth))) {
+        for (by, nth) in ["old", "new"].into_iter().flat_map(|by| (0..4).map(move |nth| (by, nth)))
+        {
             sh(&found(by, &format!("{by}-{upgraded}-{nth}")));
         }
         if upgraded < 3 {

@@ -9,7 +9,8 @@ const MEMBERS: [(&str, u16); 2] = [("alice", 1), ("bob", 1)];
 #[test]
 fn foundings() {
     let ids = [1, 2].map(|it| GenerationId([it; 16]));
-    let first_in = |id| Epoch::first_in(Some(id), trust().network, name("vault"), config(&MEMBERS, 2));
+    let first_in =
+        |id| Epoch::first_in(Some(id), trust().network, name("vault"), config(&MEMBERS, 2));
     let [first, other] = &ids.map(|id| first_in(id).unwrap());
     let epochs = [(ids[0], first), (ids[1], other)].map(|(id, it)| {
         json!({

@@ -299,11 +299,29 @@ fn so_does_one_that_resets_its_limits_too() {
     ));
 }
 
-#[cfg(feature = "outside-tools")]
+/// These are the two executions of *Past the bounds*. `orders` stands for a bank's queue, from which no
+/// supervisor of the payer can take an order back.
 #[test]
-#[should_panic(expected = "open bug C7: ")]
-fn so_does_one_that_sets_a_lower_limit() {
-    assert!(!outlives_its_failed_payer("prlimit --pid $$ --locks=9"), "open bug C7: it runs on");
+fn a_payer_that_failed_after_it_handed_its_transfer_on_looks_like_one_that_did_nothing() {
+    let seen = [false, true].map(|has_handed_it_on| {
+        let desk = treasury(ONE_NODE);
+        let id = desk.approve("treasury", "rent", "alice bob");
+        let send = format!("read -r line; {ID}; echo $id >> orders");
+        let first = if has_handed_it_on { send.as_str() } else { "read -r line" };
+        desk.write("orders", "");
+        desk.write("pay", format!("{first}; exit 1"));
+        desk.exits(1, &format!("{EXECUTOR} --once --from-start -- sh pay"), "");
+        let statuses = Vec::from_iter(desk.waiting().into_iter().map(|[_, status]| status));
+
+        // The first execution needs this retry, so the second gets it too, with the same id.
+        desk.write("pay", &send);
+        desk.ok(&format!("{EXECUTOR} --once -- sh pay"));
+        let orders = desk.read("orders");
+        assert!(orders.lines().all(|it| it.starts_with(&id)), "{orders}");
+        assert_eq!(orders.lines().count(), 1 + usize::from(has_handed_it_on));
+        statuses
+    });
+    assert!(seen[0].len() == 1 && seen[0] == seen[1], "{seen:?}");
 }
 
 /// The child is detached, has no environment, and begins with `first`.
