@@ -87,7 +87,9 @@ async def kill_the_signer(stage: Stage) -> None:
         while crashing:
             policy = stage.rng.choice(["approve", "reject", "abstain"])
             with suppress(CommandFailed):
-                said = await cluster.quorate("decision", "open", "--no-reference", name, policy, "--yes", *options)
+                said = await cluster.quorate(
+                    "decision", "open", "--no-reference", name, policy, "--yes", *options
+                )
                 opened[json.loads(said)["id"]] = Verdict(now(), policy, "open")
             await asyncio.sleep(0.1)
 

@@ -33,7 +33,9 @@ def open_steadily(cluster: str, name: str, key_file: Path, rate: float) -> int:
         committee, began = client.committee(name), time.monotonic()
         while (elapsed := time.monotonic() - began) < SECONDS:
             time.sleep(max(0, opened / rate - elapsed))
-            results = committee.open_many((secrets.token_bytes(100) for _ in range(BATCH)), key, no_reference=True)
+            results = committee.open_many(
+                (secrets.token_bytes(100) for _ in range(BATCH)), key, no_reference=True
+            )
             opened += sum(isinstance(it, Decision) for it in results)
     return opened
 

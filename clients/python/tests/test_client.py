@@ -39,7 +39,9 @@ def open_briefly(committee, key, seconds=3):
 
 
 def test_a_decision_ends_in_each_way(committee, alice, bob, carol):
-    approved, rejected, withdrawn = (committee.open(b"pay", alice, no_reference=True) for _ in range(3))
+    approved, rejected, withdrawn = (
+        committee.open(b"pay", alice, no_reference=True) for _ in range(3)
+    )
     expired = open_briefly(committee, bob)
     with pytest.raises(StillOpen):
         approved.wait(0.05)
@@ -77,7 +79,8 @@ def test_a_takeover_is_vetoed_and_guardians_recover(client, name, config, alice,
         recovery.approve(key)
     assert recovery.wait(30).outcome == "executed"
     chain = quorate.from_json(quorate.to_json(estate.chain(times=True)), quorate.Chain)
-    assert quorate.verify_chain(chain, client.trust, genesis=estate.genesis).head.config == heirs
+    head = quorate.verify_chain(chain, client.trust, genesis=estate.genesis).head
+    assert head.config == heirs.changed(revoke=chain.links[0].epoch.config.revoked)
     assert chain.links[1].activated_ms >= chain.links[0].activated_ms + 300
 
 
@@ -217,7 +220,9 @@ def test_no_new_epoch_holds_a_number_that_json_readers_round(
     def living(ms):
         return config.changed(max_life=timedelta(milliseconds=ms))
 
-    client.found(f"{committee.name}-a", living(2**53 - 1), [alice, bob, carol]).open(b"", alice, no_reference=True)
+    client.found(f"{committee.name}-a", living(2**53 - 1), [alice, bob, carol]).open(
+        b"", alice, no_reference=True
+    )
     with pytest.raises(Invalid, match="max_life_ms is over"):
         client.found(f"{committee.name}-b", living(2**53), [alice, bob, carol])
     with pytest.raises(Invalid, match="max_life_ms is over"):
@@ -273,7 +278,9 @@ def test_tls_and_token(tmp_path, config, alice, bob, carol):
         cli("cluster", "up", "--dir", "net/machines/127.0.0.1")
         assert read().epoch.number == 1
         with Client(cli.cluster, timeout=30) as client:
-            large = client.found("vault", config, [alice, bob, carol]).open(bytes(100_000), alice, no_reference=True)
+            large = client.found("vault", config, [alice, bob, carol]).open(
+                bytes(100_000), alice, no_reference=True
+            )
             assert next(filter(None, client.follow_inbox([bob.public_key])))[0].id == large.id
         with pytest.raises(Refused, match="unauthenticated"):
             read(token_file=tmp_path / "other/client.token")

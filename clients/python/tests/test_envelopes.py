@@ -61,7 +61,10 @@ def test_people_decide_and_rotate_and_their_proofs_outlast_a_restart(
     shown = []
     pia, walt = passkey(), wallet(Account.create(), shown.append)
     vault = client.found(name, config_of(pia=pia, walt=walt), [pia, walt])
-    decisions = [vault.open(b"pay 5", pia, reference="w-1"), vault.open(bytes(131_072), walt, no_reference=True)]
+    decisions = [
+        vault.open(b"pay 5", pia, reference="w-1"),
+        vault.open(bytes(131_072), walt, no_reference=True),
+    ]
     for decision in decisions:
         assert [decision.approve(it).outcome for it in (pia, walt)] == ["open", "approved"]
     fields = [shown[2][it] for it in ("action", "committee", "reference", "payload")]
@@ -96,7 +99,10 @@ def test_the_service_refuses_a_wallet_that_was_shown_another_payment(client, nam
 
     walt = Wallet(account.address, sign_typed_data)
     vault = client.found(name, config_of(alice=alice, walt=walt), [alice, walt])
-    small, large = (vault.open(it, alice, no_reference=True).sign_vote("approve", walt) for it in (b"5", b"5000"))
+    small, large = (
+        vault.open(it, alice, no_reference=True).sign_vote("approve", walt)
+        for it in (b"5", b"5000")
+    )
     asked[-1]["message"]["payload"] = "5"
     misled = account.sign_typed_data(full_message=asked[-1])
     compact = f"{misled.r:064x}{misled.s | (misled.v - 27) << 255:064x}"
@@ -125,7 +131,9 @@ def test_the_command_line_signs_through_a_wallets_program(cli, name):
     signer = ("--key", f"command:{shlex.quote(sys.executable)} wallet.py", "--yes")
     member = f"walt=ethereum:{Account.from_key(bytes([7] * 32)).address}"
     cli("committee", "found", name, member, "--threshold", 1, *signer)
-    assert "approved" in cli("decision", "open", "--no-reference", name, "pay 5", "--approve", *signer)
+    assert "approved" in cli(
+        "decision", "open", "--no-reference", name, "pay 5", "--approve", *signer
+    )
     shown = map(json.loads, (cli.directory / "shown").read_text().splitlines())
     due = [("found committee", None), ("open", "pay 5"), ("approve", "pay 5")]
     assert [(it["action"], it.get("payload")) for it in shown] == due

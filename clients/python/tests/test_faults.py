@@ -69,7 +69,9 @@ def test_a_server_cannot_swap_what_is_voted_on(proxy, proxied, committee, config
     def fetch(path):
         return proxy.node.request("GET", f"/v1/committees/{committee.name}/{path}").json()
 
-    shown, meant = (committee.open(payload, alice, no_reference=True) for payload in (b"shown", b"meant"))
+    shown, meant = (
+        committee.open(payload, alice, no_reference=True) for payload in (b"shown", b"meant")
+    )
     script(proxy, "/certificate", fetch(f"decisions/{shown.id}/certificate"))
     with pytest.raises(Invalid, match="another decision"):
         proxied.decision(meant.id)

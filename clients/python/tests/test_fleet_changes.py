@@ -25,7 +25,9 @@ def test_a_watch_recovers_an_old_decision_whatever_the_limit_on_lives_is_by_now(
         assert early.network.limits.max_life_ms == 60_000
         limit_lives(3_600_000)
         early.submit_within = timedelta(seconds=45)
-        decision = approve(vault.open(b"old", alice, life=timedelta(minutes=30), no_reference=True), bob)
+        decision = approve(
+            vault.open(b"old", alice, life=timedelta(minutes=30), no_reference=True), bob
+        )
         time.sleep(107)  # Past its `submit_by_ms`, by more than the least limit.
         limit_lives(60_000)
         positions = {client: client.inbox(bob.public_key).position for client in (early, late)}
@@ -57,5 +59,8 @@ def test_a_stand_ins_receipt_is_looked_for_in_the_roster_only_briefly_and_once(
         vault = client.found("vault", config, [alice, bob, carol])
         pardon_the_loss(client, alice, bob)
         for payload in (b"first", b"second"):
-            assert approve(vault.open(payload, alice, no_reference=True), alice, bob).wait(30).outcome == "approved"
+            assert (
+                approve(vault.open(payload, alice, no_reference=True), alice, bob).wait(30).outcome
+                == "approved"
+            )
         assert paths.count("/roster") <= 5

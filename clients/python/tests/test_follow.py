@@ -56,7 +56,10 @@ def test_an_inbox_gives_what_waits_and_what_opens_across_a_restart(
 def test_a_signer_sends_no_approval_in_a_freeze_or_for_a_revoked_key(
     client, committee, rotate, alice, bob, carol
 ):
-    theft, backed = committee.open(b"theft", bob, no_reference=True), committee.open(b"backed", alice, no_reference=True)
+    theft, backed = (
+        committee.open(b"theft", bob, no_reference=True),
+        committee.open(b"backed", alice, no_reference=True),
+    )
     backed.approve(bob)
     honest = committee.open(b"honest", alice, no_reference=True)
     batches = client.follow_inbox([carol.public_key])

@@ -30,7 +30,9 @@ class Story:
         founded = cli.json("committee", "found", name, *members, "-k", "bob.key", *as_alice)
         self.committee = committee = client.committee(name, genesis=founded["genesis"])
 
-        opened = cli.json("decision", "open", "--no-reference", name, "first", "--approve", *as_alice)
+        opened = cli.json(
+            "decision", "open", "--no-reference", name, "first", "--approve", *as_alice
+        )
         self.first = committee.decision(opened["id"])
         assert self.first.payload == b"first"
         assert self.first.approve(bob).outcome == "approved"

@@ -53,7 +53,9 @@ def test_a_list_of_committees_leaves_out_only_the_one_that_is_too_new(proxy, com
 
 def test_a_watch_tells_of_a_new_kind_of_event_and_goes_on(proxy, proxied, committee, alice):
     watch = proxied.watch()
-    first, second = (committee.open(payload, alice, no_reference=True).id for payload in (b"one", b"two"))
+    first, second = (
+        committee.open(payload, alice, no_reference=True).id for payload in (b"one", b"two")
+    )
 
     def newer(page):
         for event in page["events"]:
@@ -84,7 +86,9 @@ def test_an_inbox_passes_over_what_it_cannot_show_in_full(proxy, client, committ
 def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice, outcome, gap):
     with proxy.client.feed(pinned="any", committee=committee.name, from_now=True) as feed:
         start = next(feed)
-    decisions = [committee.open(payload, alice, no_reference=True) for payload in (b"a", b"b", b"c")]
+    decisions = [
+        committee.open(payload, alice, no_reference=True) for payload in (b"a", b"b", b"c")
+    ]
     for decision in decisions:
         decision.withdraw(alice)
 

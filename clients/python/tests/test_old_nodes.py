@@ -17,7 +17,7 @@ def test_a_wait_reads_the_roster_from_a_node_that_knows_no_pages(
         asked.append(path)
         return UNKNOWN_FIELD if path.startswith("/v1/roster?") else answer
 
-    decision = committee.open(b"pay", alice, no_reference=True)
+    decision = committee.open(b"pay", alice)
     decision.approve(alice)
     decision.approve(bob)
     proxy.alter = old

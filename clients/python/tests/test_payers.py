@@ -161,7 +161,9 @@ class Stage:
         return id
 
     def ask_signers(self, opener):
-        id = self.cli.json("decision", "open", "--no-reference", "signed", opener, *signed_by(opener))["id"]
+        id = self.cli.json(
+            "decision", "open", "--no-reference", "signed", opener, *signed_by(opener)
+        )["id"]
         (self.to_sign if opener == "alice" else self.not_to_sign).append(id)
         return id
 

@@ -8,7 +8,10 @@ from quorate import Committee, Config, Member
 def test_a_feed_and_an_inbox_outlast_a_limit_that_refuses_every_other_read(
     proxy, committee, alice, bob
 ):
-    approved, waiting = committee.open(b"pay", alice, no_reference=True), committee.open(b"wait", alice, no_reference=True)
+    approved, waiting = (
+        committee.open(b"pay", alice, no_reference=True),
+        committee.open(b"wait", alice, no_reference=True),
+    )
     approved.approve(alice)
     approved.approve(bob)
     pinned, refused = [Committee(proxy.client, committee.epoch)], set()

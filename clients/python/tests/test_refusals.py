@@ -159,7 +159,10 @@ def test_the_doubt_stays_with_a_founding_that_is_signed_again(
     with hurried(proxy), pytest.raises(Unknown):
         proxy.client.found(name, config, founders)
     node, proxy.writes_to_delay = proxy.node, 0
-    proxy.node = SimpleNamespace(urlopen=lambda *_: SimpleNamespace(json=lambda: LOCKED_OUT))
+    locked_out = SimpleNamespace(json=lambda: LOCKED_OUT)
+    proxy.node = SimpleNamespace(
+        urlopen=lambda method, *rest: node.urlopen(method, *rest) if method == "GET" else locked_out
+    )
     with hurried(proxy), pytest.raises(Unknown, match="the latest was refused"):
         proxy.client.found(name, config, founders)
     with pytest.raises(Refused):
@@ -167,7 +170,7 @@ def test_the_doubt_stays_with_a_founding_that_is_signed_again(
 
     proxy.node = node
     assert proxy.deliver().status == 200
-    assert client.committee(name).epoch.config == config
+    assert client.committee(name).epoch.config.members == config.members
 
 
 def test_a_signer_whose_own_key_is_revoked_sends_no_approval(client, committee, rotate, alice, bob):

@@ -41,11 +41,11 @@ def approve(decision, *keys):
 def test_no_watch_misses_or_repeats_what_happened_before_a_restart(
     client, committee, rotate, restart, alice, bob, carol
 ):
-    approve(committee.open(b"long ago", alice), alice, carol)
-    voted_on = approve(committee.open(b"not in bob's inbox", alice), bob)
-    untouched = committee.open(b"in bob's inbox", alice)
+    approve(committee.open(b"long ago", alice, no_reference=True), alice, carol)
+    voted_on = approve(committee.open(b"not in bob's inbox", alice, no_reference=True), bob)
+    untouched = committee.open(b"in bob's inbox", alice, no_reference=True)
     inbox = client.watch(client.inbox(bob.public_key).position)
-    first = committee.open(b"heard", alice)
+    first = committee.open(b"heard", alice, no_reference=True)
     assert told(inbox.poll(30)) == (first.id, "open")
     positions = {
         "watch": committee.watch().position,
@@ -57,10 +57,12 @@ def test_no_watch_misses_or_repeats_what_happened_before_a_restart(
     approve(voted_on, alice)
     approve(untouched, alice, carol)
     approve(first, alice, carol)
-    brief = approve(committee.open(b"opened and ended unseen", alice), alice, bob)
+    brief = approve(
+        committee.open(b"opened and ended unseen", alice, no_reference=True), alice, bob
+    )
     rotation = rotate()
     restart()
-    last = committee.open(b"after", alice)
+    last = committee.open(b"after", alice, no_reference=True)
     last.withdraw(alice)
 
     expected = [
@@ -70,7 +72,7 @@ def test_no_watch_misses_or_repeats_what_happened_before_a_restart(
         (rotation.id, "executed"),
         (last.id, "withdrawn"),
     ]
-    end = (committee.open(b"the end", alice).id, "open")
+    end = (committee.open(b"the end", alice, no_reference=True).id, "open")
     for way, position in positions.items():
         watch = client.watch(quorate.from_json(quorate.to_json(position), Position))
         wanted = [*expected, end]
@@ -87,9 +89,9 @@ def test_an_inbox_hears_of_a_seat_that_came_and_went_unseen(
 ):
     dana = PrivateKey.generate()
     watch = client.watch(client.inbox(dana.public_key).position)
-    before = committee.open(b"not dana's", alice)
+    before = committee.open(b"not dana's", alice, no_reference=True)
     rotate(dana, add=[Member.opener("dana", dana.public_key)])
-    during = committee.open(b"dana's", dana)
+    during = committee.open(b"dana's", dana, no_reference=True)
     during.withdraw(dana)
     rotate(remove=["dana"])
     before.withdraw(alice)
@@ -100,7 +102,7 @@ def test_an_inbox_hears_of_a_seat_that_came_and_went_unseen(
 
 
 def test_a_position_of_version_1_repeats_rather_than_misses(client, committee, alice, bob):
-    decision = approve(committee.open(b"pay", alice), alice, bob)
+    decision = approve(committee.open(b"pay", alice, no_reference=True), alice, bob)
     cursors = [{"generation": 0, "sequence": 2**40}]
     saved = json.dumps({"cursors": cursors, "committee": committee.name, "key": None, "version": 1})
     heard, _ = hear(client, saved, (decision.id, "approved"))
@@ -111,7 +113,7 @@ def test_a_position_of_version_1_repeats_rather_than_misses(client, committee, a
     ("error", "code"), [("refused", "past_retention"), ("unknown", "unsettled")]
 )
 def test_what_cannot_be_recovered_is_reported_once(proxy, proxied, committee, alice, error, code):
-    gone = committee.open(b"dropped since", alice)
+    gone = committee.open(b"dropped since", alice, no_reference=True)
     watch = proxied.watch()
     gone.withdraw(alice)
     gap = {"from_ms": 0, "until_ms": ANY, "cause": "retention"}
@@ -131,7 +133,7 @@ def test_what_cannot_be_recovered_is_reported_once(proxy, proxied, committee, al
         watch.poll(30)
     assert missed.value.details == {"gaps": [gap], "ids": [gone.id]}
     proxy.alter = lambda path, answer: answer
-    later = committee.open(b"later", alice)
+    later = committee.open(b"later", alice, no_reference=True)
     assert told(watch.poll(30)) == (later.id, "open")
 
 
@@ -159,9 +161,9 @@ def test_an_inbox_that_was_only_listed_hears_of_a_freeze_by_reports(proxy, commi
 
 
 def test_what_ends_during_a_first_look_is_told(proxy, committee, alice, bob):
-    decision = approve(committee.open(b"not in bob's inbox", alice), bob)
+    decision = approve(committee.open(b"not in bob's inbox", alice, no_reference=True), bob)
     time.sleep(0.01)
-    committee.open(b"moves the shard's time on", alice)
+    committee.open(b"moves the shard's time on", alice, no_reference=True)
     position, pages = proxy.client.inbox(bob.public_key).position, []
     own = f"/{quorate.shard_of(committee.name, len(position.cursors))}/events?"
 
@@ -181,7 +183,7 @@ def test_a_refusal_ends_no_watch_if_the_shard_went_back_while_it_was_catching_up
     proxy, proxied, committee, restart, alice
 ):
     watch = proxied.watch()
-    missed = committee.open(b"missed", alice)
+    missed = committee.open(b"missed", alice, no_reference=True)
     lost = watch.position.memories[0]["bookmark"]
     restart()
 
@@ -200,10 +202,12 @@ def test_a_refusal_ends_no_watch_if_the_shard_went_back_while_it_was_catching_up
 def test_a_restart_interrupts_and_nothing_is_signed_anew(
     proxy, proxied, client, committee, restart, cli, alice, bob
 ):
-    kept, doubted = (approve(committee.open(b"pay", alice), alice) for _ in range(2))
+    kept, doubted = (
+        approve(committee.open(b"pay", alice, no_reference=True), alice) for _ in range(2)
+    )
     proxy.writes_to_delay = math.inf
     with hurried(proxy), pytest.raises(Unknown) as unknown:
-        proxied.open(b"never arrives", alice)
+        proxied.open(b"never arrives", alice, no_reference=True)
     restart()
 
     with pytest.raises(Interrupted):
@@ -215,7 +219,7 @@ def test_a_restart_interrupts_and_nothing_is_signed_anew(
     for name, proof in (("chain.json", committee.chain()), ("proof.json", certificate)):
         (cli.directory / name).write_bytes(quorate.to_json(proof))
     cli("verify", "chain.json", "proof.json")
-    fresh = committee.open(b"signed for the new generation", alice)
+    fresh = committee.open(b"signed for the new generation", alice, no_reference=True)
     assert {view.id for view in committee.history()} == {kept.id, doubted.id, fresh.id}
 
 

@@ -51,7 +51,7 @@ def restart_with_clock(fleet, monkeypatch, offset):
 
 
 def roll_back(data, old):
-    """With the token of the last start, the node takes the copy for a snapshot from its last run."""
+    """With the token of its last start, the node takes the copy for a snapshot from that run."""
     for token in data.glob("id-*"):
         shutil.copy(token, old)
     shutil.rmtree(data)
@@ -307,7 +307,10 @@ def test_the_rest_of_a_page_in_hand_has_the_gap_of_a_loss_since(fleet, config, a
     data = fleet.directory / "net/nodes/0/data"
     with Client(fleet.cluster, timeout=30) as client:
         vault = client.found("vault", config, [alice, bob, carol])
-        ids = [approve(vault.open(each, alice, no_reference=True), alice, bob).id for each in (b"first", b"second")]
+        ids = [
+            approve(vault.open(each, alice, no_reference=True), alice, bob).id
+            for each in (b"first", b"second")
+        ]
         fleet("cluster", "down", "--dir", "net")
         old = shutil.copytree(data, fleet.directory / "old")
         fleet("cluster", "up", "--dir", "net")

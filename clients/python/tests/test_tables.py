@@ -148,7 +148,13 @@ class CommandLine:
 
     def open(self, alice):
         done = self.cli.run(
-            "decision", "open", "--no-reference", self.name, "wages", "-y", *self.begin(alice, "a.key")
+            "decision",
+            "open",
+            "--no-reference",
+            self.name,
+            "wages",
+            "-y",
+            *self.begin(alice, "a.key"),
         )
         return {0: "opened once", 6: "unknown"}.get(done.returncode, done.stderr)
 

@@ -60,7 +60,10 @@ test("a reference opens once", async () => {
 
 test("bulk work spans batches, and each failure stands in its place", async () => {
   const committee = await foundOn(client);
-  const openings = Array.from({ length: 600 }, (_, at) => ({ payload: `invoice ${at}`, noReference: true }));
+  const openings = Array.from({ length: 600 }, (_, at) => ({
+    payload: `invoice ${at}`,
+    noReference: true,
+  }));
   const decisions = await committee.openMany(openings, alice);
   assert.deepEqual(
     decisions.map((it) => ({ payload: it.text, noReference: true })),
@@ -152,7 +155,8 @@ test("a stranger who has one pinned name stops neither the feed nor the inbox of
   }
   assert.deepEqual(new Set(told), new Set([id, theirs.name, "ours"]));
 
-  for (const each of [theirs, ours]) await each.open({ payload: `in ${each.name}`, noReference: true }, bob);
+  for (const each of [theirs, ours])
+    await each.open({ payload: `in ${each.name}`, noReference: true }, bob);
   const heard = new Set();
   for await (const batch of client.inbox([alice.publicKey], { pinned })) {
     for (const each of [...batch.strangers, ...batch.items.map((it) => it.text)]) heard.add(each);
@@ -229,7 +233,10 @@ test("a watch that is saved after each event misses none, and repeats none, acro
 test("an alarm passes thousands of events that a slow watcher has yet to take", async () => {
   const committee = await foundOn(client, { rotation_delay_ms: 3_600_000 });
   const { position } = await client.pending({ committee: committee.name });
-  const flood = await committee.openMany(Array(2500).fill({ payload: "noise", noReference: true }), alice);
+  const flood = await committee.openMany(
+    Array(2500).fill({ payload: "noise", noReference: true }),
+    alice,
+  );
   await enact(committee, { remove: ["bob"] });
   const alarms = [];
   for await (const { alarm } of client.watch(position)) {

@@ -30,7 +30,9 @@ test("a write whose answers are lost runs once", async (t) => {
 test("a refusal that can clear stands only if no copy may yet arrive", async (t) => {
   const { script, committee, client } = await proxied(t);
   script("/decisions", NOT_ADMITTED, FROZEN, honest);
-  await assert.rejects(committee.open({ payload: "refused", noReference: true }, alice), { code: "frozen" });
+  await assert.rejects(committee.open({ payload: "refused", noReference: true }, alice), {
+    code: "frozen",
+  });
   script("/decisions", null, FROZEN, honest);
   const decision = await committee.open({ payload: "in doubt", noReference: true }, alice);
 
@@ -46,7 +48,11 @@ test("an aborted write is unknown, carries its request, and stays in doubt", asy
     script(route, async () => controller.abort());
     return { signal: controller.signal };
   };
-  const opening = committee.open({ payload: "once", noReference: true }, alice, abortedAt("/decisions"));
+  const opening = committee.open(
+    { payload: "once", noReference: true },
+    alice,
+    abortedAt("/decisions"),
+  );
   const unknown = await opening.catch((error) => error);
   assert.ok(unknown instanceof Unknown);
   await direct.submit(unknown.request);
@@ -102,7 +108,10 @@ test("a server cannot swap what is voted on", async (t) => {
 test("a server cannot invent or rewind epochs", async (t) => {
   const { script, committee, read } = await proxied(t);
   script("/decisions", async (send) => ({ ...(await send()), epoch_hash: "1".repeat(64) }));
-  await assert.rejects(committee.open({ payload: "pay", noReference: true }, alice), /verified chain/);
+  await assert.rejects(
+    committee.open({ payload: "pay", noReference: true }, alice),
+    /verified chain/,
+  );
   const old = await read("");
   await committee.enact(successor(committee.epoch, {}), [alice, bob]);
   assert.equal((await committee.refresh()).number, 2);

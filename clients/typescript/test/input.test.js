@@ -40,7 +40,8 @@ const MISREAD = {
   "a life of NaN": () => open("pay", { lifeMs: NaN }),
   "a misspelt life": () => open("pay", { life: 1000 }),
   "half of a surrogate pair": () => open("pay \ud83d"),
-  "another committee in an opening": () => committee.open({ payload: "", committee: "b", noReference: true }, alice),
+  "another committee in an opening": () =>
+    committee.open({ payload: "", committee: "b", noReference: true }, alice),
   "one committee's pin as a feed's": () => client.feed({ pinned: pin }),
   "bookmarks that are null": () => client.feed({ pinned, after: null }),
   "bookmarks in a Map": () => client.feed({ pinned, after: new Map([[0, "bookmark"]]) }),

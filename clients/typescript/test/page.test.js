@@ -269,7 +269,9 @@ test("it shows no committee but by its pin, and no payload that the opener did n
   await dana.see("Nothing waits for you.");
   await dana.page.goto(addressOf(bait));
   await dana.see("not one of this firm's");
-  await dana.page.goto(addressOf(await namesake.open({ payload: "pay", noReference: true }, alice)));
+  await dana.page.goto(
+    addressOf(await namesake.open({ payload: "pay", noReference: true }, alice)),
+  );
   await dana.see("has another genesis");
 
   await dana.page.route("**/certificate*", async (route) => {
@@ -277,7 +279,9 @@ test("it shows no committee but by its pin, and no payload that the opener did n
     if (json.open) json.open.body.payload = Buffer.from("pay 1").toString("hex");
     await route.fulfill({ json, status: json.open ? 200 : 503 });
   });
-  await dana.page.goto(addressOf(await ours.open({ payload: "pay 1000000", noReference: true }, alice)));
+  await dana.page.goto(
+    addressOf(await ours.open({ payload: "pay 1000000", noReference: true }, alice)),
+  );
   await dana.see("that of another decision");
   assert.equal(await dana.control("Approve").count(), 0);
 });

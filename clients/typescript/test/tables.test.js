@@ -82,7 +82,9 @@ for (const { fault, replicas, timeout_s, open, inbox } of await table("faults"))
     const [opener, follower] = [await connected(), await connected()];
     await FAULTS[fault](fleet, committee);
 
-    const opened = await opener.open({ payload: "wages", noReference: true }, alice).catch((error) => error);
+    const opened = await opener
+      .open({ payload: "wages", noReference: true }, alice)
+      .catch((error) => error);
     if (open === "unknown") assert.ok(opened instanceof Unknown, String(opened));
     else {
       assert.ifError(opened instanceof Error ? opened : null);

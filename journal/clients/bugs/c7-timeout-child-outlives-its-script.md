@@ -40,3 +40,17 @@ Linux gives an orphan to its nearest living ancestor that is a subreaper. So the
 
 This is no proof that no fix exists. A second reader named two cures that we have not tried. The daemon can see its keeper killed or stopped, and could do the same to itself. And each program could have a namespace of process ids, which takes no privilege where user namespaces are allowed.
 A container or a systemd unit already ends every child with the executor.
+
+## Why it is now past the bounds
+
+The harm of a child that runs on is that a transfer completes after its payer has counted as failed, so that a retry pays twice or a skip comes too late. No supervisor of processes can end that harm. Take two executions:
+
+1. The payer reads its line, does nothing, and exits with 1.
+2. The payer reads its line, puts an order in a bank's queue, and exits with 1.
+
+The executor sees the same in both, and no process of the payer is left in either. The first needs a retry, or the payment is never made. In the second that retry is a second order. So a payer must recognise an id that it has had, as the manual has always asked.
+A child that sheds both marks is one more way to hand a transfer on, and it takes a deliberate act.
+
+A cgroup or a namespace of process ids would end that one child, and would make the old test pass. So the row as it was worded had a cure, on machines that allow those. We did not build it, because it changes nothing that a payer must do, and a container or a systemd unit already gives it.
+
+`a_payer_that_failed_after_it_handed_its_transfer_on_looks_like_one_that_did_nothing` shows both executions. It replaces `so_does_one_that_sets_a_lower_limit`, which was expected to fail.

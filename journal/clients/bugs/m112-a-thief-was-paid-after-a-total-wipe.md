@@ -20,3 +20,5 @@
 A second model tester showed that a fleet which also loses its `node.peers.json` begins again at level 6. So it is not held, even after `finish-upgrade`. To log the wipe as the level rises would cure that in part, but could also hold a fleet that 0.8.0 founded with `--accept-empty`, with no word in the order's review. That is untried, and so is a record of the wipe in the ledger, by which a salvage would recall it.
 
 **Tests.** `lost_revocations::nor_if_he_sends_it_to_a_fleet_that_was_wiped`, and the next two, which are expected to fail.
+
+**In 0.10.0** [a founding names its generation](../../consensus/bound-foundings.md), which ends these cases and replaces the hold.

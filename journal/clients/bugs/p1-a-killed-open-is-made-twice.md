@@ -24,7 +24,7 @@ So equal opens take turns, by a lock on a file, and the later one goes on only i
 
 We had argued that nobody can tell a repeated open from a second, equal payment. A model that read the argument answered that both can be refused for a while, since whoever wants the second can give a reference.
 
-**Fix.** Before an open with no reference, [the client core](../../../crates/client-core/src/equals.rs) looks for an equal decision by that opener that is open or under an hour old. It refuses unless this home has reported that one. Only the command line does this.
+**Fix.** Before an open with no reference, the client core looks for an equal decision by that opener that is open or under an hour old. It refuses unless this home has reported that one. Only the command line does this.
 A draft for a file has no opener yet, so anyone's decision bars it.
 
 | Option, by reading only | Why not |
@@ -41,3 +41,5 @@ A library has no home, and so cannot know what it has reported. It takes each ca
 **Left.** The look cannot see an open that is still on its way, or was lost, or has ended and is over an hour old, or lies beyond [its bounds](m100-the-look-for-an-equal-open-had-no-bound.md). `submit`, the libraries and the bare APIs send what was signed, and do not look.
 
 **Tests.** In [`repeated_opens.rs`](../../../crates/quorate/tests/users/repeated_opens.rs), the first was expected to fail and now passes. The third is expected to fail, for an open on its way. So is Python's `test_an_open_with_no_reference_repeats_none_of_a_killed_process`.
+
+**In 0.10.0** the look, the notes and the turns are deleted, and [every open needs a reference](../references-are-required.md).

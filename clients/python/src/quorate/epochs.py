@@ -284,7 +284,7 @@ class Epoch(Signable, frozen=True, dict=True):
 
     @classmethod
     def first(cls, network: str, committee: str, config: Config) -> Epoch:
-        """One that names no generation, so no fleet takes it. To found, use `Client.first_epoch`."""
+        """One that names no generation. To found a committee, use `Client.first_epoch`."""
         return cls(network, committee, ZERO_HASH, 1, ZERO_HASH, config)
 
     def successor(

@@ -11,9 +11,10 @@ fn approve(desk: &Desk, words: &str) -> String {
     id
 }
 
-/// Stops the cluster, and copies its first node's data.
+/// Stops the cluster, and copies its first node's data. The copy gets the token of the node's last start.
 fn copy_disk(desk: &Desk, from: &str, to: &str) {
-    desk.ok(&format!("quorate cluster down --dir net && rm -rf {to} && cp -R {from} {to}"));
+    desk.ok(&format!("quorate cluster down --dir net && cp -R {from} copy"));
+    desk.ok(&format!("cp net/nodes/0/data/id-* copy && rm -rf {to} && mv copy {to}"));
     desk.ok("quorate cluster up --dir net");
 }
 

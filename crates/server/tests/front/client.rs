@@ -116,7 +116,7 @@ async fn a_try_that_was_not_admitted_puts_no_refusal_in_doubt() {
             _ => refusal.clone().into(),
         }))
     });
-    assert_eq!(cluster.client().await.open(open(0)).await, Err(frozen.into()));
+    assert_eq!(cluster.client().await.open_without_reference(open(0)).await, Err(frozen.into()));
     assert_eq!(cluster.seen(), [3]);
 }
 
