@@ -301,10 +301,14 @@ test("neither a wait nor a feed takes an attestation that a balancer repeats", a
   let saved;
   script("/attestation", async (send) => (saved ??= await send()));
   assert.equal((await decision.wait()).outcome, "approved");
-  await assert.rejects(decision.wait(), /answers another request/);
-  const controller = new AbortController();
-  const options = { signal: controller.signal, onOutage: (why) => controller.abort(why) };
-  const feed = await client.feed({ committee: committee.name, pinned: [committee], ...options });
+  // Both would go on trying for ever.
+  const untilOutage = () => {
+    const controller = new AbortController();
+    return { signal: controller.signal, onOutage: (why) => controller.abort(why) };
+  };
+  await assert.rejects(decision.wait(untilOutage()), /answers another request/);
+  const options = { committee: committee.name, pinned: [committee], ...untilOutage() };
+  const feed = await client.feed(options);
   const paid = first(feed, (page) => page.certificates.length);
   await assert.rejects(paid, /answers another request/);
 });
