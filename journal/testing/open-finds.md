@@ -10,11 +10,8 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 |---|---|
 | M13 | Record hashes with each rotation, which would cure both of its tests |
 | D2 | Keep a hash beside a watch's cursor |
-| M112 | Record a wipe in the ledger. For a rollback, have a founding sign a time to submit by. Holding a fleet that comes back at level 6 could also hold those that 0.8.0 founded |
 | M32, M36 | Refuse the read of a payer of 0.8.0 during a hold. That client could then neither veto nor pardon |
 | B13 | Rewrite each unlabelled segment after the upgrade |
-| P1 | Have the service keep a hash of each payload. A look by the libraries [was tried and undone](../clients/bugs/p1-a-killed-open-is-made-twice.md#another-machine) |
-| C7 | A subreaper was tried, and broke programs that stop their daemon. The daemon could mirror its keeper's death, or use a namespace of process ids |
 | M32's thief, T1, T14 | A second model accepts the arguments that no fix exists |
 | H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
 | M60, M63, M86, M103, M107 | Each file names a cure or a reason |
@@ -37,7 +34,8 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.
 - A newcomer without `data/new` stays blank for about 1.3 s after `fleet add`. A power cut then stops every shard until `--accept-empty`. So does killing a founder early in its first start.
 - The console says "the committee is frozen" of an unfinished revocation, and Python says so of a restore's hold. The review of `--remove` does not say that removing a reported key holds payments.
-- Rust's `Chain::verify` takes no genesis, and its free function `terms` goes by the local clock.
+- Four scripts of the simulator pass only with their own seed, and did so before foundings named a generation. Of seeds 2 to 8, `a_leader_whose_drive_fails_reads_hands_over` fails on seven, `a_shard_under_a_retention_dozes_and_its_history_still_ages` and `peers_that_have_agreed_still_count_once_they_have_lost_the_entry` on five, and `so_does_one_whose_repair_waits_for_a_replica_that_is_away` on two. Nobody has traced whether the tests or the nodes are at fault.
+- Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.
 - In a chain of three half-connected nodes, the middle one can make no fallback read (Q2). A fleet that an earlier release restored keeps the old names of its zones (A9).
 - The reports of some early testers were lost. M7 and M10 are among their finds, and nobody can now say what those were, or whether they are fixed. No tester's script for a bug whose id begins with M is kept, so only the project's own tests show those fixes.
 
