@@ -1,0 +1,53 @@
+# Planted bugs live in the source, and share the tests' build
+
+> About a hundred bugs behind a macro replace 730 patches. They move with their code, need no build of their own, and are never shipped.
+
+**Decision:** a guard of a promise carries its own removal, as `planted!("name")`. The environment variable `PLANTED_BUG` chooses one when a process starts. `cargo-mutants` covers changed lines. Release 0.9.0, at `2bce665f`, is the last commit at which all 730 patches apply, and `git show 2bce665f:mutants/` lists them.
+
+## The problem
+
+A review of 0.9.0 found that the patches had grown from 354 to 730 in two releases, and that 76 of the 352 commits since 0.8.0 had to edit one.
+CI checked only that they applied. So they cost something in every refactoring, and proved nothing until somebody ran them.
+
+Running them was dear, since each patch needed a build: six clones once gave [five verdicts in nine minutes](planted-bugs-in-full.md). When they were run, [25 tests](guards-behind-guards.md) turned out not to reach their guards any more.
+
+## Options
+
+| Option | Figures | Why it won or lost |
+|---|---|---|
+| Keep the patches, but only 100 | A build for each verdict | A patch still breaks whenever its lines move |
+| Weave the patches into one scratch tree by a script | A build of 5 min 38 s, and 559 verdicts in 21 minutes, [for 0.8.0](planted-bugs-in-full.md) | It showed that one build is enough. But the patches must still be kept up, and so must the script |
+| `cargo-mutants` alone | A build for each mutant | It flips operators and empties functions. It cannot write "acknowledge before the sync", and it names no promise |
+| A crate of fail points, such as `fail` | Not tried | Its registry and actions are for injecting faults while a process runs. We need one boolean that never changes |
+| The macro, in a build of its own | Not tried. The tests' build took about 2,100 s of CPU for our own crates alone | Whoever adds a guard would pay for a second build, and so would seldom check it |
+| **The macro, in the tests' ordinary build** | 115 verdicts in under three minutes, on six jobs of a busy machine | Chosen |
+
+The price is that a guard's line is longer, and that a reader meets code which is wrong on purpose. The tests also run a program that compares a string at each such guard. A user's program does not.
+
+## How we know that none is shipped
+
+The macro is the literal `false` unless the build has both the feature `bugs` and debug assertions. Only `[dev-dependencies]` turn the feature on.
+That alone would not be enough, since `cargo test --release` and `cargo bench` also leave a program in `target/release/`, and build it with the tests' features. The second condition covers those.
+`mutants/run --check` asks `cargo tree` whether any feature of the program, the Python extension or the WebAssembly module turns it on.
+
+## Which bugs were kept
+
+We chose 103 patches, so that each of the 16 promises has at least one, and five guard signatures, pins and peers. We preferred guards that only a crash or a race can test.
+We left out guards of speed, of load control apart from promise I, and of code that this release deletes. No test was deleted with a patch.
+
+The list is in several files, by topic, so that two changes seldom edit the same one. A test is named in full. The patches had named a part of a name, and six of those parts matched several tests, of which as few as one in ten caught the bug.
+
+Eight bugs had been caught only by the test of 300 seeds. Under a bug that test took 79 to over 300 s on the busy machine, and the first run of all took nine minutes. Seven of the eight were already caught by a test of the shard's rules that takes a moment, and now name that.
+
+## What survived the first run
+
+| Bug | Why | What catches it now |
+|---|---|---|
+| `lost-history-is-denied` | The test read by a bare id, which a later guard never denies. Our first guess was that the check of inherited history hid the bug, and planting it past that check changed nothing | The same test, which now also reads with the generation's id |
+| `executor-launches-on-a-lapsed-permit` | The test with real processes needs several launches in one round. We guess that the busy machine split the round | A new test of the launch alone, with a permit that has lapsed |
+| `stale-fallback-read` | The 300 seeds ran for over five minutes, which is no verdict. A new script then passed with the bug too, since a request times out after 2 s, before the read of the witnesses gives up | That script, and a bug that also gives up at once |
+
+## cargo-mutants
+
+Version 27.1 first refused the whole workspace, because its parser does not take `..=0x7f` inside a slice pattern. One pattern was rewritten.
+CMRESULT
