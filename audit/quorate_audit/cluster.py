@@ -23,6 +23,8 @@ from .surfaces import Access
 from .wire import Json
 
 Nodes = Collection[int]
+# A test build of quorate runs the bug that this names, which shows that the check can fail.
+_PLANTED_BUG = {"PLANTED_BUG": os.environ.get("PLANTED_BUG", "")}
 _FOR_TENANTS = [
     'credentials_file = "../../credentials.toml"',
     "limits = { connections = 400, in_flight = 4096, waiting = 4096, body_bytes = 16777216 }",
@@ -302,7 +304,7 @@ class Cluster:
         (home / "pins").mkdir(0o700, exist_ok=True)
         process = await asyncio.create_subprocess_exec(
             *words,
-            env={"QUORATE_HOME": str(home)} | environment,
+            env={"QUORATE_HOME": str(home)} | _PLANTED_BUG | environment,
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
