@@ -30,4 +30,8 @@ The TypeScript tests stay outside, because one of them installs the package's de
 
 ## Checks
 
-CHECKS
+All figures are from a busy machine.
+
+- As root, 861 of the 862 tests that start processes or servers passed in their namespaces. The other failed outside one too.
+- As the user `nobody` on two cores, 88 tests passed. They included those that make namespaces of their own, fill disks and check files' owners. The whole suite was not run in that way.
+- The stages of the console, the chart and the package passed. So did 550 of Python's tests. Three failed because foundings had just gained a stamp, which they did not expect yet.

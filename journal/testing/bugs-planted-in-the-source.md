@@ -32,7 +32,7 @@ That alone would not be enough, since `cargo test --release` and `cargo bench` a
 
 ## Which bugs were kept
 
-We chose 103 patches, so that each of the 16 promises has at least one, and five guard signatures, pins and peers. We preferred guards that only a crash or a race can test.
+We chose 104 patches, so that each of the 16 promises has at least one, and five guard signatures, pins and peers. We preferred guards that only a crash or a race can test.
 We left out guards of speed, of load control apart from promise I, and of code that this release deletes. No test was deleted with a patch.
 
 The list is in several files, by topic, so that two changes seldom edit the same one. A test is named in full. The patches had named a part of a name, and six of those parts matched several tests, of which as few as one in ten caught the bug.
@@ -50,4 +50,9 @@ Eight bugs had been caught only by the test of 300 seeds. Under a bug that test 
 ## cargo-mutants
 
 Version 27.1 first refused the whole workspace, because its parser does not take `..=0x7f` inside a slice pattern. One pattern was rewritten.
-CMRESULT
+Its `test_workspace` setting then still built the baseline for one package, which lacks the tests' feature, so the configuration passes `--workspace` itself.
+On a diff of `time_lock.rs` it made seven mutants, and the tests of time locks caught all seven, in under five minutes of a busy machine.
+
+## Programs that clear the environment
+
+The command line's tests and the independent check both start nodes with an empty environment, and so must pass `PLANTED_BUG` on. We remembered the first and forgot the second: the check passed with `no-gate` chosen. Once it passed the variable on, it found P1 broken 259 times.

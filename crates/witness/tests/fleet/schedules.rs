@@ -1,4 +1,4 @@
-//! Schedules that break simpler designs. Each fails with its guard removed: see `mutants/`.
+//! Schedules that break simpler designs. Each was written to fail with its guard removed.
 //!
 //! The world itself fails a test when a reported record is lost or the ledger forks.
 
