@@ -169,7 +169,7 @@ impl Story {
             Request::History { committee, after: None, limit },
             Request::Events {
                 topic,
-                after: Some(Cursor { generation: 0, sequence: 1 }),
+                after: Some(Cursor::unhashed(0, 1)),
                 wait_ms: 1,
             },
             Request::Committees { key: Some(key), after: None, limit },
@@ -183,7 +183,7 @@ impl Story {
             })),
             Request::Notices(Box::new(Subscription {
                 shard: 0,
-                after: Some(Cursor { generation: 0, sequence: 1 }),
+                after: Some(Cursor::unhashed(0, 1)),
                 withheld: Vec::new(),
                 committees: None,
                 joining: vec![key],

@@ -54,7 +54,7 @@ impl Samples {
         self.some(Self::any::<char>).into_iter().collect()
     }
     fn cursor(&self) -> Cursor {
-        Cursor { generation: self.any(), sequence: self.any() }
+        Cursor { generation: self.any(), sequence: self.any(), hash: self.any() }
     }
     fn subject(&self) -> Subject {
         self.one_of(&[Subject::Decision, Subject::Proposal])

@@ -257,7 +257,7 @@ fn only_a_certain_gap_within_the_period_fails_an_export() {
         decisions: Vec::new(),
         proposals: Vec::new(),
         next: None,
-        cursor: quorate_protocol::Cursor { generation: 0, sequence: 0 },
+        cursor: quorate_protocol::Cursor::FOUNDING,
         gaps: gaps.map(|(from_ms, until_ms, cause)| Gap { from_ms, until_ms, cause }).into(),
         dating: Some(Dating { now_ms, uptime_ms, offsets, trusted_until_ms: 0 }),
     };

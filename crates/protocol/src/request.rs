@@ -1,15 +1,18 @@
 //! Everything that a client can ask.
 
+mod cursor;
+
+pub use cursor::Cursor;
+
 use crate::fleet::SignedOrder;
 use crate::listing::ListingScope;
 use crate::proof::Chain;
-use crate::stream::{Bookmark, FeedQuery, Subscription, Tag};
+use crate::stream::{Bookmark, FeedQuery, Subscription};
 use crate::{
-    Approved, Endorsement, EpochNumber, Generation, GenerationId, Id, Link, Name, Nonce, Open,
-    Proposal, Reference, Report, ShardId, Signed, Subject, Vote,
+    Approved, Endorsement, EpochNumber, GenerationId, Id, Link, Name, Nonce, Open, Proposal,
+    Reference, Report, ShardId, Signed, Subject, Vote,
 };
 use quorate_crypto::PublicKey;
-use quorate_planted::planted;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -115,29 +118,6 @@ impl Topic {
             Self::Committee(committee) => Some(*committee),
             Self::Inbox { .. } => None,
         }
-    }
-}
-
-/// A place in a shard's sequence of events. It means the same on every replica.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
-)]
-pub struct Cursor {
-    /// A cursor of another generation has expired.
-    pub generation: Generation,
-    /// Counts the shard's events, from its generation's [origin](Self::origin).
-    pub sequence: u64,
-}
-
-impl Cursor {
-    /// Asks for every event of generation 0. Networks that were founded before 0.9.0 also count from here.
-    pub const FOUNDING: Self = Self { generation: 0, sequence: 0 };
-
-    /// What the cursors of a generation count from. A lost generation may have had its number, and as many
-    /// events. So each counts from a place of its own, which is low enough for every reader of JSON.
-    pub fn origin(generation: Generation, tag: Tag) -> Self {
-        let sequence = if planted!("cursors-count-from-zero") { 0 } else { u64::from(tag) << 4 };
-        Self { generation, sequence }
     }
 }
 

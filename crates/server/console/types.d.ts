@@ -157,6 +157,7 @@ interface ProposalView {
 interface Cursor {
   generation: number;
   sequence: number;
+  hash?: number;
 }
 
 interface Items {

@@ -139,9 +139,11 @@ class Reports(Struct, frozen=True):
     keys: tuple[ReportedKey, ...]
 
 
-class Cursor(Struct, frozen=True):
+class Cursor(Struct, frozen=True, omit_defaults=True):
     generation: int
     sequence: int
+    hash: int = 0
+    """Of the shard's events up to here. With 0, the shard compares only the count."""
 
 
 class ItemChange(Struct, frozen=True):

@@ -134,7 +134,7 @@ enumerations! {
 }
 
 structs! {
-    Cursor { generation, sequence }
+    Cursor { generation, sequence, hash }
     Vote { committee, subject, id, epoch_hash, choice, voter, signature }
     Terms { generation, generation_id, nonce, submit_by_ms, deadline_ms }
     Open { committee, genesis, opener, terms, payload, reference, rule }

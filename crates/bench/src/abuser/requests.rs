@@ -247,10 +247,8 @@ impl Abuse {
                 let present =
                     self.client.call(Request::Events { topic, after: None, wait_ms: 0 }).await;
                 if let Ok(Reply::Events(page)) = present.answer {
-                    let old = Cursor {
-                        sequence: page.cursor.sequence.saturating_sub(4000),
-                        ..page.cursor
-                    };
+                    let Cursor { generation, sequence, .. } = page.cursor;
+                    let old = Cursor::unhashed(generation, sequence.saturating_sub(4000));
                     requests
                         .extend(vec![Request::Events { topic, after: Some(old), wait_ms: 0 }; 20]);
                 }

@@ -210,7 +210,7 @@ impl OldMemory {
             "is_whole": self.surveyed, "since_ms": self.since_ms, "scope": self.scope,
             "epochs": self.epochs, "hashes": self.hashes.clone().unwrap_or_default(),
             "items": items, "early": BTreeMap::from_iter(early),
-            "overlap": Cursor { sequence: LAST_SEQUENCE, ..cursor },
+            "overlap": Cursor::unhashed(cursor.generation, LAST_SEQUENCE),
         })
     }
 }

@@ -83,11 +83,7 @@ impl Position {
 
     /// Adds a topic of which a watch tells all that the shard keeps.
     pub(crate) fn push_from_the_start(&mut self, topic: Topic) {
-        self.0.push(Lane(
-            topic,
-            Start::After(Cursor { generation: 0, sequence: 0 }),
-            Arc::default(),
-        ));
+        self.0.push(Lane(topic, Start::After(Cursor::FOUNDING), Arc::default()));
     }
 
     /// Takes each topic's first step, and returns the events that it has passed.

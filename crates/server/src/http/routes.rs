@@ -178,8 +178,8 @@ fn lists(table: Table) -> Table {
             after,
             limit: limit.0,
         })
-        .get::<_, Events>(events, |Watch { committee, generation, sequence, wait_ms }| {
-            watch(Topic::Committee(committee), generation, sequence, wait_ms)
+        .get::<_, Events>(events, |Watch { committee, generation, sequence, hash, wait_ms }| {
+            watch(Topic::Committee(committee), generation, sequence, hash, wait_ms)
         })
         .get::<_, Items>(inbox, |InboxPage { key, shard, after, limit }| Request::Pending {
             topic: Topic::Inbox { key, shard },
@@ -188,8 +188,8 @@ fn lists(table: Table) -> Table {
         })
         .get::<_, Events>(
             inbox_events,
-            |InboxWatch { key, shard, generation, sequence, wait_ms }| {
-                watch(Topic::Inbox { key, shard }, generation, sequence, wait_ms)
+            |InboxWatch { key, shard, generation, sequence, hash, wait_ms }| {
+                watch(Topic::Inbox { key, shard }, generation, sequence, hash, wait_ms)
             },
         )
 }
@@ -253,8 +253,14 @@ fn fleet(table: Table) -> Table {
         })
 }
 
-fn watch(topic: Topic, generation: Generation, sequence: Option<u64>, wait: WaitMs) -> Request {
-    let after = sequence.map(|sequence| Cursor { generation, sequence });
+fn watch(
+    topic: Topic,
+    generation: Generation,
+    sequence: Option<u64>,
+    hash: u32,
+    wait: WaitMs,
+) -> Request {
+    let after = sequence.map(|sequence| Cursor { generation, sequence, hash });
     Request::Events { topic, after, wait_ms: wait.0 }
 }
 
@@ -414,6 +420,8 @@ parameters! {
         #[serde(default)] generation: Generation,
         /// With `generation`, the cursor. If absent: no events, and the present cursor.
         sequence: Option<u64>,
+        /// The cursor's, if it has one.
+        #[serde(default)] hash: u32,
         #[serde(default)] wait_ms: WaitMs,
     }
     InboxWatch {
@@ -422,6 +430,8 @@ parameters! {
         #[serde(default)] generation: Generation,
         /// With `generation`, the cursor. If absent: no events, and the present cursor.
         sequence: Option<u64>,
+        /// The cursor's, if it has one.
+        #[serde(default)] hash: u32,
         #[serde(default)] wait_ms: WaitMs,
     }
 }

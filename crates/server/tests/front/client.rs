@@ -265,7 +265,7 @@ async fn a_watch_follows_every_shard_and_resumes_from_a_saved_position() {
     // Each shard has three events after the list, and gives them out one at a time.
     cluster.answer(|request| match *request {
         Request::Pending { .. } => {
-            let cursor = Cursor { generation: 0, sequence: 0 };
+            let cursor = Cursor::FOUNDING;
             Some(Ok(Reply::Items(
                 Items {
                     gaps: Vec::new(),

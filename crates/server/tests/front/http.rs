@@ -40,7 +40,7 @@ async fn each_route_makes_its_request() {
     let (own, inbox) = (Topic::Committee(committee), Topic::Inbox { key, shard: 4 });
     let item =
         |subject, wait_ms| Request::Item { committee, subject, id, wait_ms, generation_id: None };
-    let after = Some(Cursor { generation: 1, sequence: 2 });
+    let after = Some(Cursor::unhashed(1, 2));
     let wide = quorate_protocol::GenerationId([7; 16]);
     let generation_id = Some(wide);
     let gets = [

@@ -38,7 +38,7 @@ async fn serve_shards(node: &TestNode, count: usize) {
             }
             _ => {
                 let (decisions, proposals, next, gaps) = Default::default();
-                let cursor = Cursor { generation: 0, sequence: 0 };
+                let cursor = Cursor::FOUNDING;
                 Reply::Items(
                     Items { decisions, proposals, next, cursor, gaps, dating: None }.into(),
                 )

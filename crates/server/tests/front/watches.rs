@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 /// Its cursor has expired, and a read of its recovery is refused.
 async fn failure_of_watch(is_rolled_back: bool) -> Failure {
     let (cluster, generation) = (Cluster::of(1).await, AtomicU8::new(1));
-    let cursor = Cursor { generation: 0, sequence: 0 };
+    let cursor = Cursor::FOUNDING;
     cluster.answer(move |request| match *request {
         Request::Committee { .. } if generation.load(SeqCst) == 1 => {
             Some(Err(Refusal::CursorExpired.into()))

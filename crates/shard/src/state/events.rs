@@ -4,12 +4,16 @@
 //! are kept; a watcher that falls further behind is told so, and is never handed a gap.
 
 mod epochs;
+mod hashes;
 mod tail;
+
+pub(super) use hashes::EventHashes;
 
 use super::{Serial, ShardState, Slot};
 use epochs::{Held, HeldEpochs};
 use foldhash::HashMap;
 use quorate_crypto::PublicKey;
+use quorate_planted::planted;
 use quorate_protocol::ledger::EntryId;
 use quorate_protocol::reply::{Change, Event, Events, Outcome};
 use quorate_protocol::{
@@ -32,6 +36,8 @@ const EPOCH_BYTES: (u64, u64) = (256 << 10, 8 << 20);
 #[derive(Default)]
 pub(super) struct EventRing {
     records: VecDeque<EventRecord>,
+    /// For each of those, the [hash](hashes) of all events before it.
+    hashes: VecDeque<u32>,
     /// The number of events at the last checkpoint.
     checkpointed: u64,
     /// What that checkpoint's [`tail`] took.
@@ -95,12 +101,14 @@ impl EventRing {
         self.freed_epochs.insert((slot, epoch.number()), (events, epoch));
     }
 
-    fn push(&mut self, record: EventRecord) {
+    fn push(&mut self, record: EventRecord, hash_before: u32) {
+        self.hashes.push_back(hash_before);
         record.epochs().for_each(|epoch| self.epochs.add(epoch));
         self.records.push_back(record);
     }
 
     fn drop_oldest(&mut self) {
+        self.hashes.pop_front();
         let record = self.records.pop_front().expect("an empty ring is within every bound");
         record.epochs().for_each(|epoch| self.epochs.remove(epoch));
     }
@@ -124,6 +132,7 @@ impl EventRing {
         // A ring that shrank at every checkpoint would fault its pages in again each time.
         if self.records.capacity() >= 4 * kept {
             self.records.shrink_to(2 * kept);
+            self.hashes.shrink_to(2 * kept);
         }
         let dropped = events - self.records.len() as u64;
         self.freed_epochs.retain(|_, (last_event, _)| *last_event > dropped);
@@ -201,7 +210,8 @@ impl ShardState {
         while ring.len() >= most {
             ring.drop_oldest();
         }
-        ring.push(record);
+        let hash_before = self.saved.v8.event_hashes.add(self.saved.events + 1, &record);
+        ring.push(record, hash_before);
         let entry = self.saved.ledger.marks.as_ref().map(|marks| marks.entry);
         ring.fresh = if entry.is_some() && entry == ring.last_entry { ring.fresh + 1 } else { 1 };
         (ring.last_entry, ring.memory_bytes) = (entry, self.room.witnessed_bytes);
@@ -217,7 +227,34 @@ impl ShardState {
     /// The cursor of the newest event.
     pub fn cursor(&self) -> Cursor {
         let origin = self.origin_of_cursors();
-        Cursor { sequence: origin.sequence + self.saved.events, ..origin }
+        let hash = self.saved.v8.event_hashes.latest();
+        Cursor { sequence: origin.sequence + self.saved.events, hash, ..origin }
+    }
+
+    /// The cursor with that count and this shard's hash, unless the events after it are no longer kept.
+    pub(super) fn cursor_at(&self, sequence: u64) -> Result<Cursor, Refusal> {
+        let newest = self.cursor();
+        let first = self.place_in_ring(sequence)?;
+        let hash = self.events.hashes.get(first).copied().unwrap_or(newest.hash);
+        Ok(Cursor { sequence, hash, ..newest })
+    }
+
+    /// Where the event after that count is, or will be.
+    fn place_in_ring(&self, sequence: u64) -> Result<usize, Refusal> {
+        let newer = self.cursor().sequence.checked_sub(sequence);
+        let first = newer.and_then(|newer| self.events.len().checked_sub(newer as usize));
+        first.ok_or(Refusal::CursorExpired)
+    }
+
+    /// The shard's own form of a reader's cursor, which may lack a hash.
+    pub(super) fn check_cursor(&self, cursor: Cursor) -> Result<Cursor, Refusal> {
+        let is_from_founding = cursor == Cursor::FOUNDING && self.saved.generation == 0;
+        let cursor = if is_from_founding { self.origin_of_cursors() } else { cursor };
+        let own = self.cursor_at(cursor.sequence)?;
+        let has_same_events =
+            [0, own.hash].contains(&cursor.hash) || planted!("cursor-ignores-its-hash");
+        let is_own = cursor.generation == own.generation && has_same_events;
+        is_own.then_some(own).ok_or(Refusal::CursorExpired)
     }
 
     fn origin_of_cursors(&self) -> Cursor {
@@ -239,15 +276,12 @@ impl ShardState {
         &self,
         cursor: Cursor,
     ) -> Result<impl Iterator<Item = (Cursor, &EventRecord)>, Refusal> {
-        let is_from_founding = cursor == Cursor::FOUNDING && self.saved.generation == 0;
-        let cursor = if is_from_founding { self.origin_of_cursors() } else { cursor };
-        let records = &self.events.records;
-        let newer = self.cursor().sequence.checked_sub(cursor.sequence);
-        let newer = newer.filter(|_| cursor.generation == self.saved.generation);
-        let first = newer.and_then(|newer| records.len().checked_sub(newer as usize));
-        let cursors =
-            (cursor.sequence..).map(move |before| Cursor { sequence: before + 1, ..cursor });
-        Ok(cursors.zip(records.range(first.ok_or(Refusal::CursorExpired)?..)))
+        let Cursor { generation, sequence, .. } = self.check_cursor(cursor)?;
+        let first = self.place_in_ring(sequence)?;
+        let hashes = self.events.hashes.range(first..).skip(1).copied().chain([self.cursor().hash]);
+        let cursors = (sequence + 1..).zip(hashes);
+        let cursors = cursors.map(move |(sequence, hash)| Cursor { generation, sequence, hash });
+        Ok(cursors.zip(self.events.records.range(first..)))
     }
 
     fn view<'a>(&'a self, record: &'a EventRecord) -> EventView<'a> {

@@ -294,19 +294,56 @@ fn a_rollback_of_disks_repeats_at_most_three_times_as_many_outcomes_as_it_took()
     }
 }
 
-/// A cursor is only a generation and a count, and resumed machines repeat both.
+/// Resumed machines repeat a cursor's generation and count, so only its hash tells.
 #[test]
-#[should_panic(expected = "open bug D2")]
 fn a_cursor_of_one_such_branch_has_expired_on_the_other() {
     let [mut lost, mut resumed] = copies();
+    let common = lost.state.cursor();
     lost.open('a').unwrap();
     resumed.wait(1);
     (0..2).for_each(|_| drop(resumed.open('a').unwrap()));
-    let (topic, after) = (Topic::Committee(resumed.name), Some(lost.state.cursor()));
-    match resumed.run(Request::Events { topic, after, wait_ms: 0 }) {
-        Ok(Reply::Events(page)) => {
-            assert_eq!(page.events.len(), 2, "open bug D2: the watch skipped an open")
+    let topic = Topic::Committee(resumed.name);
+    for _and_from_a_checkpoint in 0..2 {
+        let mut watch =
+            |after| resumed.run(Request::Events { topic, after: Some(after), wait_ms: 0 });
+        assert_eq!(watch(lost.state.cursor()), Err(Refusal::CursorExpired));
+        let Ok(Reply::Events(page)) = watch(common) else { panic!("both have had this place") };
+        assert_eq!(page.events.len(), 2);
+        for (told, event) in (1..).zip(&page.events) {
+            for after in [event.cursor, Cursor { hash: 0, ..event.cursor }] {
+                let Ok(Reply::Events(rest)) = watch(after) else { panic!("{after:?} is its own") };
+                assert_eq!(rest.events, page.events[told..]);
+            }
         }
-        other => assert_eq!(other, Err(Refusal::CursorExpired)),
+        let asked = stream::Subscription { after: Some(lost.state.cursor()), ..Default::default() };
+        assert_eq!(resumed.run(Request::Notices(asked.into())), Err(Refusal::CursorExpired));
+        resumed.restart();
     }
+}
+
+/// Past the bounds. A shard has gone back to outcome 100, and a reader had come to 150. In one execution that
+/// reader has had all of the shard's outcomes, and in the other its branch had parted before the last two.
+#[test]
+fn after_a_loss_no_bookmark_tells_an_outcome_that_its_reader_has_had_from_one_that_is_new() {
+    let [mut restored, mut same, mut parted] = copies();
+    let mut had = [Vec::new(), Vec::new()];
+    let kept = Vec::from_iter((2..=100).map(|_| approve(&mut restored)));
+    for number in 2..=150 {
+        if number == 99 {
+            parted.wait(1);
+        }
+        had[0].push(approve(&mut same));
+        had[1].push(approve(&mut parted));
+    }
+    recover(&mut restored, 2);
+    let bookmarks = [same.state.bookmark(), parted.state.bookmark()];
+    let checkable = bookmarks.map(|it| {
+        Vec::from_iter(it.trail.strand.ladder.rungs().into_iter().filter(|it| it.0 <= 100))
+    });
+    assert_eq!(checkable[0], checkable[1]);
+    let [first, second] = bookmarks.map(|it| read_on(&mut restored, it));
+    assert!(first.2 && second.2, "both are told of the loss");
+    assert_eq!(first.0, second.0);
+    let last = kept.last().unwrap();
+    assert!(first.0.contains(last) && had[0].contains(last) && !had[1].contains(last));
 }

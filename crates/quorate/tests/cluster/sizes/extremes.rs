@@ -108,7 +108,7 @@ async fn valid_requests(client: &Client) -> Vec<Request> {
         wait_ms: 0,
         may_lag: false,
     };
-    let since_founding = Some(Cursor { generation: live.generation, sequence: 0 });
+    let since_founding = Some(Cursor::unhashed(live.generation, 0));
     vec![
         Request::Found(genesis.into()),
         Request::Propose(proposal.into()),

@@ -93,6 +93,7 @@ impl ShardState {
             let event = Governance { epoch, other, added, change, alarm };
             Ok::<_, Unreadable>(EventRecord::Governance(Box::new(event)))
         };
+        let mut records = Vec::with_capacity(tail.events.len());
         for event in tail.events {
             let record = match event {
                 Event::Decision { slot, epoch, freed, id, outcome } => {
@@ -120,8 +121,10 @@ impl ShardState {
                     governance(parent, None, Some(added), change, alarm.map(|it| it.0))?
                 }
             };
-            self.events.push(record);
+            records.push(record);
         }
+        let hashes = self.saved.v8.event_hashes.before_each(self.saved.events, &records);
+        records.into_iter().zip(hashes).for_each(|(record, hash)| self.events.push(record, hash));
         self.events.uncharged_bytes = self.events.epochs.bytes();
         Ok(())
     }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 pub(in crate::state) struct Added {
     pub holds: crate::state::reports::Holds,
     pub recording: crate::state::abandoned::Recording,
+    pub event_hashes: crate::state::events::EventHashes,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {

@@ -10,7 +10,7 @@ use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::ledger::Record;
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::stream::{BacklogQuery, Owed, Place};
-use quorate_protocol::{Cursor, Name, Prefixes, Refusal};
+use quorate_protocol::{Name, Prefixes, Refusal};
 use std::ops::ControlFlow::{self, Break, Continue};
 
 /// Looking at this many items or seats weighs 1, whether or not any is told of.
@@ -140,7 +140,7 @@ impl<'a> Lists<'a> {
     fn withheld_rotations(&mut self, keys: &Keys, lines: &mut Vec<Line>) -> Result<(), Refusal> {
         let (state, withheld) = (self.state, self.withholding.withheld());
         let Some(sequence) = withheld.iter().map(|it| it.after).min() else { return Ok(()) };
-        for (cursor, event) in state.events_after(Cursor { sequence, ..state.cursor() })? {
+        for (cursor, event) in state.events_after(state.cursor_at(sequence)?)? {
             self.looks += 1;
             let name = event.epoch.committee();
             if matches!(event.change, Change::EpochActivated)
