@@ -24,12 +24,13 @@ pub(crate) enum Need {
 
 impl Repairs {
     pub fn borrow_from_leaver(
-        &self,
+        &mut self,
         host: &mut Host,
         shards: &Shards,
         leaver: NodeId,
         group: Group,
     ) -> Result<Need, Stop> {
+        self.backfills.note_leaver(group, leaver);
         let wants = host.disk.store.wants().into_iter().filter(|(id, _)| *id == group.id());
         let mut wants = Vec::from_iter(
             wants.map(|(_, want)| (self.errands.lack_of(leaver, &(group, want.clone())), want)),

@@ -278,3 +278,36 @@ fn a_shard_that_heals_beside_a_dead_learner_goes_on() {
         assert_eq!(script.certify(leader, &oldest), Ok(Outcome::Approved));
     }
 }
+
+/// The shard has moved off a stand-in that was down, and all its voters then lose their disks. The stand-in wins their
+/// election, gives them a checkpoint, and hands over at once, since it is no member.
+#[test]
+fn a_history_is_copied_from_a_node_that_has_led_its_shard_and_left_it() {
+    for replicas in [3, 5] {
+        let (mut script, oldest) = with_history(9, replicas, 10);
+        let founders = script.replicas(0);
+        let (asked, last) = (founders[0], *founders.last().unwrap());
+        script.world.kill(last);
+        script.await_that("it was replaced", |it| !it.replicas(asked).contains(&last));
+        let left = script.replicas(asked).into_iter().find(|id| !founders.contains(id)).unwrap();
+        script.world.kill(left);
+        script.world.start(last);
+        script.await_that("the stand-in left", |it| !it.replicas(asked).contains(&left));
+        script.world.sleep(2000);
+        script.cut_power(&founders);
+        script.wipe_disks(&founders);
+        // The founders cannot elect one of their own, whose empty log would begin the shard anew.
+        let pairs = founders.iter().flat_map(|a| founders.iter().map(move |b| (*a, *b)));
+        script.world.cuts.extend(pairs.filter(|(a, b)| a != b));
+        founders.iter().chain([&left]).for_each(|id| script.world.start(*id));
+        script.await_that("it won", |it| it.world.replica(left, 0).unwrap().leader() == Some(left));
+        script.world.cuts.clear();
+        for _ in 0..600 {
+            script.world.sleep(100);
+            let lost = |id: &NodeId| script.world.metrics(*id).unwrap().lost_histories;
+            assert_eq!(founders.iter().map(lost).max(), Some(0), "the history is called lost");
+        }
+        assert_eq!(script.certify(asked, &oldest), Ok(Outcome::Approved));
+        assert_eq!(script.world.metrics(left).unwrap().shards, 0, "its copy is still needed");
+    }
+}
