@@ -18,6 +18,8 @@ const MARK_GAP_MS_PER_SHARD: u64 = 1;
 const LEASE_MS_PER_NODE: u64 = 10;
 /// A restart ends the decisions that are due within the lease, and may do so only a second early.
 const LONGEST_LEASE_MS: u64 = 1000;
+/// How many moments at which shards record their outcomes lie within the longest wait for one.
+const MOMENTS_TO_RECORD: u64 = 6;
 /// The longest between two entries that make a shard with a retention older.
 const MAX_AGE_STEP_MS: u64 = 60_000;
 /// The shortest, unless the retention is so short that it needs more.
@@ -191,8 +193,7 @@ impl InternalCommands {
     /// The wait under earlier leaders counts, or a shard that often changes its leader would record nothing.
     fn wants_record(&mut self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> bool {
         self.record_outcomes_at = shard.state.unrecorded_for_ms().map(|waited_ms| {
-            let left_ms = cx.settings.record_outcomes_ms.saturating_sub(waited_ms);
-            self.record_outcomes_at.unwrap_or(cx.clock() + left_ms)
+            self.record_outcomes_at.unwrap_or_else(|| cx.clock() + until_record_ms(cx, waited_ms))
         });
         self.record_outcomes_at.is_some_and(|at| at <= cx.clock())
             && !shard.state.ledger().records_outcomes_after(gate.witnessed().length)
@@ -226,6 +227,14 @@ impl InternalCommands {
         self.behind_since = shard.is_time_ahead(cx).then(|| self.behind_since.unwrap_or(now));
         self.behind_since.is_some_and(|since| now >= since + BEHIND_FOR_MS)
     }
+}
+
+/// A record costs every node a few syncs. So all shards keep to the same moments by the time of day, and
+/// share those. The slack keeps a busy shard from falling just short of the moment that is due.
+fn until_record_ms(cx: &Context<'_>, waited_ms: Millis) -> u64 {
+    let apart_ms = cx.settings.record_outcomes_ms.div_ceil(MOMENTS_TO_RECORD);
+    let left_ms = (cx.settings.record_outcomes_ms + apart_ms / 20).saturating_sub(waited_ms);
+    left_ms.saturating_sub((cx.now.wall_ms + left_ms) % apart_ms)
 }
 
 fn wants_expiry(cx: &Context<'_>, shard: &Replicated) -> bool {

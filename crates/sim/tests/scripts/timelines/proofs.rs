@@ -93,9 +93,31 @@ fn a_busy_shard_adds_one_record_a_minute_and_an_idle_one_none() {
         script.world.sleep(7000);
     }
     script.world.sleep(MINUTE_MS);
-    assert_eq!(script.recorded(witness), [9, 18, 25]);
+    let recorded = script.recorded(witness);
+    assert_eq!((recorded.len(), recorded.last()), (3, Some(&25)), "{recorded:?}");
     script.world.sleep(5 * MINUTE_MS);
     assert_eq!(script.recorded(witness).len(), 3);
+}
+
+#[test]
+fn shards_record_at_the_same_moments_so_that_a_witness_stores_many_records_in_one_write() {
+    let mut script = Script::new(Scenario::calm(9, 3, 24));
+    for shard in 0..24 {
+        script.turn_to(shard);
+        script.approved(0);
+        script.world.sleep(500);
+    }
+    script.world.sleep(20_000);
+    let witness = |script: &Script| {
+        let witness = script.world.core(0).unwrap().witness();
+        let length = |shard| witness.accepted(shard).head().length;
+        ((0..24).map(length).sum::<u64>(), witness.store().durable())
+    };
+    let before = witness(&script);
+    script.world.sleep(MINUTE_MS);
+    let after = witness(&script);
+    let (records, writes) = (after.0 - before.0, after.1 - before.1);
+    assert!(records >= 24 && writes < 24, "{records} records took {writes} writes");
 }
 
 #[test]
