@@ -129,16 +129,8 @@ impl Service for Host {
         let mut flaw = Ok(());
         for opinion in 0..OPINIONS {
             let page = |links, orders| async move {
-                let (get, is_first) =
-                    (|query| Ask::get("/roster".into(), query), links + orders == 0);
-                let paged = get(json!({"links": links, "orders": orders}));
-                match self.get(Ask { elsewhere: opinion > 0 && is_first, ..paged }).await {
-                    // A node of 0.7.0 knows no pages, and gives the whole history.
-                    Err(Error::Failure(Failure::Refused(Refusal::Invalid { .. }))) if is_first => {
-                        self.get(get(Value::Null)).await
-                    }
-                    page => page,
-                }
+                let paged = Ask::get("/roster".into(), json!({"links": links, "orders": orders}));
+                self.get(Ask { elsewhere: opinion > 0 && links + orders == 0, ..paged }).await
             };
             match roster.fetch(page).await {
                 Err(why @ (Error::Proof(_) | Error::Invalid(_))) => flaw = Err(why),

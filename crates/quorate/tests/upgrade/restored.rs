@@ -10,7 +10,7 @@ use quorate_client::ClusterFile;
 use quorate_node::config::read_json;
 use quorate_protocol::dating::Dating;
 use quorate_protocol::reply::GapCause;
-use quorate_protocol::{Millis, Nonce, Open, Reply, Request, Suspect, Terms};
+use quorate_protocol::{Clearance, Millis, Nonce, Open, Reply, Request, Suspect, Terms};
 use serde_json::{Value, json};
 
 const VERSIONS: [u32; 2] = [4, 5];
@@ -47,15 +47,16 @@ fn check_node(desk: Desk) {
     for certificate in &certificates {
         let id = certificate.open.body.id();
         let is_by_carol = certificate.open.body.opener == key(&desk, "carol.key").public_key();
+        // Only her key is revoked. The rest wait for a pardon of the loss, as level 7 demands.
+        let held = if is_by_carol { Clearance::Revoked } else { Clearance::Frozen };
         let read = match node.ask(Request::Certificate {
             committee,
             id,
             generation_id: None,
             times: false,
         }) {
-            Reply::Certificate(read) if !is_by_carol => read,
-            Reply::HeldCertificate { certificate, .. } if is_by_carol => certificate,
-            other => panic!("only her key is revoked: {other:?}"),
+            Reply::HeldCertificate { certificate, clearance } if clearance == held => certificate,
+            other => panic!("it should be {held:?}: {other:?}"),
         };
         assert_eq!(
             (&read.open, read.outcome, &read.approvals),
