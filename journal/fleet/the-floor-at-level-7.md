@@ -28,7 +28,7 @@ Twelve gates also compared the fleet's level with the constant `LEVEL`, and mean
 
 A second model attacked this design on paper, and found that the last rule was not enough. Two nodes of a level-6 fleet whose disks are unmounted welcome each other, and could record level 7 in their lists. So a list that names a level below 7 now needs the migration too. The same attack made the prompt state the operator's word and that there is no way back, and made the review use the longest ledger of each shard.
 
-What is left: two *new* empty nodes that meet only each other, and are then both taken back to 0.9.0, and a migrated node that is taken back against the prompt.
+On real processes, one empty node and then a pair of them wrote no data in 6 and 8 s, and kept level 6 until they met a node that had data. What is left is a migrated node that an operator takes back to 0.9.0, against the prompt. It raises the others.
 
 ## The migration
 
@@ -42,7 +42,7 @@ The review of `finish-upgrade` in 0.9.0 asked the service, so it missed committe
 ## Tests
 
 - `tests/upgrade/migration.rs` runs the real command on the directories of formats 1, 4, 5 and 6. The fleets of formats 1 to 7 are opened by the core, since those fixtures hold only stores.
-- `tests/last_release/floor.rs` runs the binary of 0.9.0 at level 6 beside today's.
+- `tests/last_release/floor.rs` runs the binary of 0.9.0 at level 6 beside today's. We took out each of the three guards in turn, and it failed each time.
 - The simulator's scripts can still begin at level 6 to *make* old data, and then call `World::migrate`. A node whose highest level is 7 or less speaks the level below its highest, and only a test can configure one. We kept that since about ten scripts about old references and reports would otherwise need fixtures.
 - Tests of *running* at level 6 are gone, among them the expected failures of M29, M73, M124, H11 and D2's feed.
 

@@ -293,19 +293,6 @@ fn so_is_a_removal_that_has_yet_to_gather_its_votes() {
 }
 
 #[test]
-#[should_panic(expected = "open bug H11: ")]
-fn so_it_is_below_level_7() {
-    let mut it = Littered::of_format(6, 100, Room::default());
-    let mut next = it.live.config().clone();
-    next.members.retain(|member| member.key != it.keys[0].public_key());
-    let removal = it.proposal(99, next);
-    if let Err(refusal) = it.shard.run(Request::Propose(removal.into())) {
-        assert!(refusal.to_string().contains("proposal_bytes"), "{refusal}");
-        panic!("open bug H11: {refusal}");
-    }
-}
-
-#[test]
 fn one_key_that_has_used_up_its_committees_share_and_the_reserve_keeps_out_no_lone_removal() {
     const MEMBERS: &str = "abcdefghijklmnopqrst";
     for format in [6, FORMAT] {
