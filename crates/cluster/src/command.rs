@@ -41,7 +41,7 @@ enum Command {
     Start {
         #[command(flatten)]
         at: At,
-        /// The nodes to start [default: all]
+        /// The nodes to start, or to resume if they are paused [default: all that are stopped]
         #[arg(value_name = "ID")]
         ids: Vec<NodeId>,
         /// Keep each node's state in DIR/ID from now on
@@ -381,6 +381,8 @@ impl Up {
 
 fn start(cluster: &LocalCluster, ids: &[NodeId], data_root: Option<&Path>) -> Result<()> {
     data_root.map_or(Ok(()), |root| cluster.set_data_root(root))?;
+    // A node that was paused just as it took a signal cannot show that it is stopping.
+    ids.iter().try_for_each(|id| cluster.resume(*id))?;
     let ids = if ids.is_empty() { cluster.ids() } else { ids.into() };
     let grace = Instant::now() + EXIT_GRACE;
     for &id in &ids {

@@ -14,6 +14,8 @@
 | Ask the node over HTTP | A node that is paused, starting or overloaded does not answer either |
 | A file that the node writes as it stops | The stopper must not touch a disk that may hang |
 
-**Left.** The half second stays, for the moment between a signal's delivery and the new name. A node of 0.9.0 never sets that name.
+**A wrong guess.** I took a paused node to keep a later signal waiting. But if both signals are sent at once, a thread can take the second and be paused before its handler runs. The test failed so in 4 of 20 runs on a busy machine. The command now resumes the nodes that it is given by number.
+
+**Left.** The half second stays, for the moment between a signal's delivery and the new name. A node that is paused in that moment, and is not named, passes for a paused one. A node of 0.9.0 never sets that name.
 
 **Test.** `start_waits_for_a_node_that_is_still_stopping_and_starts_it_again`.
