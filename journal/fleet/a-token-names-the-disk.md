@@ -61,4 +61,8 @@ With no list, a node has the same files whether `--trust-disk` is true or not. I
 
 ## Tests
 
-The table of verdicts is in `crates/core/src/directory.rs`. `crates/node/src/own_disk/tests.rs` cuts a renewal short at each step, on real files. `crates/quorate/tests/cluster/mounts.rs` runs real nodes.
+The table of verdicts is in `crates/core/src/directory.rs`. `crates/node/src/own_disk/tests.rs` cuts a renewal short at each step, on real files. `crates/quorate/tests/cluster/mounts.rs` runs real nodes, and `last_release/disks.rs` has each release judge a move that the other made.
+I also killed a real node 300 times as it renewed its token. It had taken one step in 36 of them, two in 8 and all three in 256, and its directory counted each time.
+
+The simulator's stage of unmounted disks now draws moves, refills and crashes in a renewal, and takes its verdicts from the same function. Seeds 74,000,000 to 74,001,999 passed, with 455 verdicts of an older copy and 366 of another directory.
+Of seeds 0 to 149, 8 fail if a copy passes for its original (the first is seed 8), and 13 if any directory counts. The stage's first version failed 15 of 400 seeds by its own fault, since it forgot to renew the token of a node that had caught up.

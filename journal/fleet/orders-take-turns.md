@@ -41,7 +41,7 @@ Another model attacked the design before it was built. It accepted the proof, an
 | A losing rival leaves force, and lowers the turn's number | The number counts the orders that are held, and not those that won |
 | An order takes effect by itself after its deadline, or after its node has come back | True once most nodes hold its second round, and no more than before: its answer was `unknown` |
 | An order that is taken at level 7 shifts the turn | It can be late, as in 0.9.0. The rule that ranks rival revivals stays for it |
-| Rounds are not bounded | Each needs two nodes that step on different sets at once. Nodes choose the same order from a round, so none is bounded by rule |
+| Rounds are not bounded | Each needs two nodes that step on different sets at once. Nodes choose the same order from a round, so rivalry soon ends, and I set no bound |
 
 ## What it costs, and what is left
 
@@ -53,3 +53,6 @@ The order of the sets rests on most disks. If the nodes that two majorities shar
 
 The two scripts now cut the first node off at each of its three steps. After one or two, the later revival is accepted and stands. After three, the first order is in force on that node, so the others finish it and refuse the revival.
 A unit test races three orders with stale sets and hidden writes. The simulator's stage `late_orders` draws one or two late orders, with power cuts and wipes.
+Seeds 74,000,000 to 74,001,999 passed. The late order was void in 93 of them, and was finished by the others in 120. With turns taken out, 4 of seeds 0 to 149 fail: 7, 12, 33 and 84.
+
+Two older scripts asserted what level 7 does with an order that only one node holds. They still do so at level 7, and demand at level 8 that the others carry the order out.

@@ -2,6 +2,8 @@
 
 #[path = "last_release/clients.rs"]
 mod clients;
+#[path = "last_release/disks.rs"]
+mod disks;
 #[path = "last_release/floor.rs"]
 mod floor;
 #[path = "last_release/foundings.rs"]
