@@ -56,3 +56,7 @@ On a diff of `time_lock.rs` it made seven mutants, and the tests of time locks c
 ## Programs that clear the environment
 
 The command line's tests and the independent check both start nodes with an empty environment, and so must pass `PLANTED_BUG` on. We remembered the first and forgot the second: the check passed with `no-gate` chosen. Once it passed the variable on, it found P1 broken 259 times.
+
+## The last run
+
+At `960d6e64`, with the bugs that other changes had added meanwhile, all 132 listed tests of 120 bugs caught theirs.

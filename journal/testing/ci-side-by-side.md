@@ -90,3 +90,16 @@ A minimal Debian with only Rust and a C compiler ran the README's commands at `b
 
 Fifteen tests then failed at once, by our own fault. To avoid the clash of ports above, we had mounted the host's cursor into that system. Just those tests make a hard link to it, which cannot cross a mount.
 We stopped the run, updated the clone to the release's code, and rebuilt it on ten cores to save time. With a loopback of its own and no such mount, all 2,159 tests passed on two cores in 33 minutes.
+
+## What was built needlessly, for 0.10.0
+
+A cold run built three old releases, and now builds only 0.9.0. That build used to wait for today's, although it needs nothing of it. It now starts at once, under `nice`. We could not time either change on a quiet machine.
+So each stage's verdict now also gives its CPU time, which depends less on the load. The build took 3,213 s of it on a busy machine.
+
+We looked at the other builds, and kept them:
+
+- The lint stage checks the program a second time without the tests' features. That is the only check of what a user builds.
+- The independent check and Python's stage both install the extension, but share its target folder.
+- The last release could reuse some of today's dependencies. But it would have to share their folder, and would then hold Cargo's lock and overwrite `target/debug/quorate` while tests run it.
+
+The check of [planted bugs](bugs-planted-in-the-source.md) uses the tests' build. CI does not run the bugs themselves, which takes about three minutes on six jobs, because a test with real processes may miss its bug on a slow day.
