@@ -29,6 +29,10 @@ T is the moment at which the disks were copied. A is a shard's leader, and B to 
 | A fleet goes back to before it grew | T, five nodes grow to 15. Each of the five missed that, is written off, or is put back whole, `node.peers.json` included. They hear none of the ten | The power fails at T | A fleet of five must restart |
 | A node trusts removed nodes | It loses its data and `node.peers.json`, and only they reach it | It is a founder at its first start, and they are the others | A founding must work |
 | A machine restored with its memory forgets a vote | A and B commit x with C. C goes back to before, and only D and E reach it | C was paused, x never reached it, and A and B died | A minority that is down must stop nothing |
+| An approval from just before a fork reads `interrupted` | It is approved, the machines are copied, and the original is given up within the minute | It is approved just after the copy, on the side that is given up | [No abandoned approval may stand](proving-the-fork.md) |
+| A node of an abandoned time stops the live fleet | The fleet went back on purpose, and changed its roster | Its founders began again by mistake, and the caller's side is live | P3: to go on would fork every chain |
+| The feed repeats an outcome after a loss | The reader had it before the loss | The reader's branch had parted just before it | O: it never skips in silence |
+| A deadline that fast clocks had allowed is taken after them | Most clocks are fast for a spell | That time has passed in a suspension, and the clocks then fall behind | Nothing that is in order may be refused as too far ahead |
 | A time lock ends early | Most times of day and the leader's monotonic clock run fast | That much time has passed | L: it executes |
 | The feed says `restart` for a loss | T, an outcome that nobody sees, the disks go back | The power fails at T | An executor must not stop at every power cut |
 | A member's two signatures give two outcomes | T, the member approves, the disks go back, the member rejects | The power fails at T, and the member only rejected | D |

@@ -8,8 +8,6 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 | Bug | What could be tried |
 |---|---|
-| M13 | Record hashes with each rotation, which would cure both of its tests |
-| D2 | Keep a hash beside a watch's cursor |
 | M32, M36 | Refuse the read of a payer of 0.8.0 during a hold. That client could then neither veto nor pardon |
 | B13 | Rewrite each unlabelled segment after the upgrade |
 | M32's thief, T1, T14 | A second model accepts the arguments that no fix exists |
@@ -18,17 +16,16 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |
 | K3 | One cure was tried, and failed |
 | W3, P45, E39, J23, J27, U3, T12, M94 | No fix has been tried |
-| All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof. The files of M75 and M60 say why they have no test |
+| All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof. The file of M60 says why it has no test |
 
 ## Seen, but with no test
 
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.
-- Seed 901032207 stalls, and is [only partly traced](open-seeds.md#on-the-way-to-090).
 - In the simulator, opens with references wait for a rotation after a salvage, so a committee that cannot rotate never gets those back.
 - `close-proving` was once accepted while the whole old fleet was only paused.
 - In 2 of 56 runs, full disks took 82 s to free themselves in place of 52 s, probably by one more interval between checkpoints.
 - With every node's reads at 150 ms and 40 readers of another committee, a veto from a new home once missed a lock of 12 s. With eight more tabs of the page over HTTP/1.1, a veto took 17 s.
-- All voters of a shard were wiped 16 s after a move, and a node that it had left won. The voters then never fetched that node's history, and a certificate read `interrupted`. That was seen once, past the bounds of D.
+- A log that is left only on a node which its shard has moved off is set aside, and its decisions read `interrupted`. That is so after all the voters are wiped, [unless that node wins their election](../storage/bugs/v10-a-history-on-a-node-that-had-left.md), and [after a timeline is given up](../consensus/proving-the-fork.md#what-no-design-can-keep). Both are past the bounds of D, but the bytes exist, so another design could use them.
 - Seed 603001992 once stalled past the bounds, but passes at `16625378` and two neighbours. Four older seeds with slow answers have no script: 80019051, 61000807, 73004919 and 320011776.
 - With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered, and in a third 19,625 expired. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. All were on a busy machine.
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.

@@ -205,6 +205,21 @@ The slow answers of 80019051, 61000807, 73004919 and 320011776 still have no scr
 | Its link slows to 400 or 700 ms, and a node outside the shard reads | 270 | Reads were slow until 2.8 s. A first read after 3.3 s waited 791 ms, which may be the case of 80019051 |
 | Its slow disk is first touched by a search | 30 | The open took 1,454 ms |
 
+## The last three seeds of 0.9.0
+
+Each fails at `2bce665f`, and all three are faults of the simulator's operator. With the cures they pass on the first commits of level 8, where their traces show the same steps. `run/operator_tests.rs` has each schedule with no draw, and each fails without its cure.
+
+| Seed | Cause | Cure |
+|---|---|---|
+| 901043315 | [M129](bugs/m129-the-operator-corrects-a-clock-too-late.md). One node of three is destroyed, and another's clock is 314 days slow, so a proposal rightly waits | The operator also corrects a needed clock once a request waits whose window that clock does not allow |
+| 901041817 | A removed node's log has unreadable blocks. The commands refuse and advise `ddrescue`, as documented, and the operator did not know that step | It zeroes those blocks first, after the usual check that no peer could have lent them |
+| 901032207 | Node 0 lacked an entry that only node 2 had, and node 2 lent none while its ledger was damaged. We had looked for why nobody lent the ledger's record. Nobody had it. The operator came to both nodes in one tick, and took node 0 first | It sees to such a node first. The manual now gives that order, since a real operator would otherwise give up a log for nothing |
+
+A study wrote the first two cures, and another model checked them. It narrowed the first, which also took `waiting_for_replicas` for a wait for the clocks, and went by the slowest clock of any machine. Either could have ended a needless wait that the judge should see.
+The second counts no disk as lost, so it excuses nothing. Its trace also showed the operator giving up one shard nine times in a tick, which is mended.
+
+Our first script for the slow clock passed with no cure. Its shard had seen the true time, which allows the window whatever a clock says later.
+
 ## Three seeds of 0.4.0
 
 Of 100,000 seeds at `ea2da43`, three failed. That commit is not in the history, so for four releases we held that they could not be replayed, and that one may have been a wrong answer.

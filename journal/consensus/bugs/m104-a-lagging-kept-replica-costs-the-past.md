@@ -16,3 +16,5 @@ It does not if a later generation began with no record of that end, or if its ow
 **Left.** Decisions that were open, and proposals that were still in memory, read `interrupted`. So does all that is unarchived in a log that had not yet marked its own generation as witnessed.
 
 **Test.** `a_kept_replica_that_has_missed_a_rotation_costs_nothing_from_before_the_fork` was expected to fail. I had expected older scripts to demand the loss, but none did. The 1,500 seeds from 910000000 pass.
+
+**At level 8** such a log keeps what [the ledger's hashes prove](../proving-the-fork.md), archived or not. Two scripts in `timelines/proofs.rs` cover the generation with no recorded end, and the one that was never marked.

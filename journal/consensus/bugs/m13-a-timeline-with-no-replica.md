@@ -1,4 +1,4 @@
-# M13: keeping a timeline that no replica holds loses the decisions from before the fork (partly open)
+# M13: keeping a timeline that no replica holds loses the decisions from before the fork
 
 **Found by** a model tester, on the work towards 0.9.0. Its report and its script are lost, so the first case cannot be rerun. This entry was worked out from the unfinished fix and its tests.
 The tester had five finds, M12 to M16. Only M13 was named in the code, so the other four numbers were given anew, and may differ from the tester's.
@@ -91,3 +91,7 @@ Only a witness for every outcome would part the two, and [that was ruled out](..
 | Put the running hashes into the ledger with each rotation | Both tests that are expected to fail, since their kept side rotates | Up to 29 hashes for each rotation, on every node and for ever. A shard that does not rotate gains nothing |
 | Have a salvage record the hashes of what it kept | A kept side that began with a salvage of a log that lagged | It needs another kind of record, since that is only a lower bound. As an end, it would cut off true disks that return |
 | Have the operator name the time of the copy | All, if the operator and the clocks are right | A wrong date would let abandoned approvals stand |
+
+## At level 8
+
+The ledger now gets hashes by the clock, and [a salvage keeps what they prove](../proving-the-fork.md). The argument above is right, but it covers only what follows the last hash that was witnessed.

@@ -1,4 +1,4 @@
-# M102: a removal of the abandoned time outlasts `--give-up-timeline` (partly open)
+# M102: a removal of the abandoned time outlasts `--give-up-timeline`
 
 **Found by** a model tester of [M75](m75-an-abandoned-roster-stops-the-live-fleet.md)'s fix, on real processes. The code before that fix has it too.
 
@@ -36,3 +36,18 @@ The command now says what leads out: delete the list on the nodes that yielded, 
 **Cost.** If a kept revival is not yet listed in the roster, the dead machine's key is back for the few rounds of gossip until the order comes. The same holds for any node that has missed that order.
 
 **Test.** `a_kept_roster_brings_back_only_its_members_and_outranks_abandoned_revivals`.
+
+## The second fix: the operator brings the kept list
+
+The first fix waited until the node had caught up, and in the two cases above it never could. The node cannot know which of its removals were abandoned, but a kept node's `node.peers.json` says who is in the fleet.
+So `--give-up-timeline` takes that file with `--roster-from`, and the list is right before the node starts. The note in the list, and the wait in the node's loop and its transport, are deleted. The nodes that only the abandoned time had added are forgotten too, which [M75](m75-an-abandoned-roster-stops-the-live-fleet.md) had left.
+
+| Option | Verdict |
+|---|---|
+| Take the file if it is given, and else wait as before | The default would still stall, and the status would still advise the write-off of the only kept log |
+| Always demand it | A fleet whose nodes have never changed has nothing to learn from it |
+| **Demand it if the list names any other nodes, keys or addresses than the charter's** | Chosen. The command refuses before it changes anything |
+
+**Cost.** A runbook for such a fleet needs one more step. A stale copy lets in nodes that were removed since, until the node has caught up. The command refuses its own list, another fleet's, a damaged one, and one of a node that had never run.
+
+**Tests.** The expected failure passes once it gives the file, which a right fix has to ask for. The test of the old way out, by deleting the list, now takes the new one. Two more cover a growth and the refusals.

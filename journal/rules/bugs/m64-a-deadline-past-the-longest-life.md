@@ -43,3 +43,6 @@ What is under "Left" above was a wrong answer, kept for availability. So the cou
 **Tests.** `a_clock_that_stays_fast_after_most_were_lets_in_no_deadline_past_the_longest_life` now passes, and `nor_does_a_fast_clock_let_a_deadline_pass_it_by_a_second` covers the slack.
 `one_slow_clock_refuses_nothing_while_a_bare_majority_is_up` is the first one's twin, and demanded the opposite answer. It now demands that the open waits and is not refused, that it is taken once a third clock runs, and that an earlier decision is approved meanwhile.
 The checker still has its excuse, `may_guess_ahead_to`. The 1,200 seeds from 913000000 also pass without it, so it can go after a longer run.
+
+**Why the rest stays.** `what_a_spell_of_fast_clocks_has_allowed_cannot_be_told_from_what_the_true_time_allows` runs two executions. In one, every clock is eight seconds fast for a spell. In the other, eight seconds pass while the machines are suspended, and their clocks later fall behind by as much.
+Both clocks of every node read the same in the two. The open is too long in the first, and in the second it is in order. It would have been taken in either a moment earlier.

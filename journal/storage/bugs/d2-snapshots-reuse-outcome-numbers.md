@@ -39,3 +39,21 @@ The shard is then in one state in both, and must give Y in the first and not in 
 | Put a hash or a date into the count | Counts would no longer be consecutive, and the page steps back through them by subtraction |
 | Send a hash of the events beside the cursor | It would cure new clients. It needs a hash for each kept event, and a new field in the watches, inboxes and subscriptions of every API and client. We judged that too much for the last change before a release |
 | Begin a generation after any long pause | A resumed machine may see no pause. A real one would interrupt items, though nothing was lost |
+
+## The cursor's hash, at level 8
+
+A cursor now has a running hash of the shard's events, and has expired if the shard's own differs at that place. The watch then recovers from the history, as after any expiry.
+
+| Choice | Why |
+|---|---|
+| The hash is a sum of one term for each event, and not a chain of SHA-256 | Each decision has two events, so a chain would add two hashes to the path of a vote. Ids are hashes already, and nobody lies here. A sum can also be undone, so a checkpoint stores one number, and its events keep their layout |
+| Between nodes it lies above the generation, in the same number of variable length | Postcard has no optional fields, and a cursor is inside several kinds of message. One with no hash has just the bytes of level 7 |
+| A node at level 7 answers `cursor_expired` to a cursor that has a hash | To pass it on would send a node of 0.9.0 a frame that it cannot read. Any client could have done that on purpose |
+| A hash of 0 is not compared | The console steps back through events by subtraction, and clients of 0.9.0 drop the field. They are served as before |
+
+The client core passes cursors on whole, so Rust and TypeScript needed no change, and Python one field.
+
+**Tests.** The expected failure passes, and now also starts from a checkpoint. `timelines::cursors` draws opens, rotations, restarts, snapshots, rollbacks and wipes, and holds every watch that is honoured to the shard's whole list of events. With the hash ignored, 14 of its 20 seeds fail.
+Python and TypeScript each show on a real node that the hash is sent, and that the watch recovers.
+
+**Cost.** Four bytes for each kept event, and four multiplications, which were not measured. A program that changes a cursor's `sequence` by hand must drop its `hash`.

@@ -1,6 +1,6 @@
 # M129: the simulator's operator corrects a very slow clock too late
 
-> A proposal rightly waited for the clocks, and the judge gave up just as the operator corrected one. It is open.
+> A proposal rightly waited for the clocks, and the judge gave up just as the operator corrected one.
 
 **Found by** the simulator, in seed 901026137 at `948f1f38` and `cbb4d187`. A model traced it.
 
@@ -11,3 +11,5 @@
 **What would mend it.** The operator should also act once any request has been told to wait for a clock that is far behind. We have not tried that, since it shifts other seeds just before a release.
 
 **Test.** None shows the false alarm. The scripts in `clocks.rs` cover the wait itself.
+
+**Since mended,** in just that way. [Seed 901043315](../open-seeds.md#the-last-three-seeds-of-090) was the same.

@@ -1,0 +1,82 @@
+# Proving where two timelines part
+
+> From level 8 a shard's ledger gets the hashes of its outcomes, and a log of another timeline keeps just what those prove (M13, M104, V3).
+
+## The problem
+
+An operator keeps a timeline that is on no replica of some shard. The only logs are then those of the abandoned timeline. Their decisions from before the fork must stay, and the later ones must not stand.
+Release 0.9.0 found the fork by counts of outcomes, since the ledger had hashes only at the end of a generation. [Each fix of that guess](bugs/m13-a-timeline-with-no-replica.md) left a remainder:
+
+- Machines that resume with their memory repeat every count. Two tests were expected to fail: one lost the past, and one let abandoned approvals stand.
+- A study of restarts found a third case with no snapshot in it (V3). If the kept side changed its leader just after the copy, approvals from before the fork read `interrupted`.
+- A salvage dropped all that was not archived if it had no record of its generation's end, or if its log had not marked its own generation as witnessed ([M104](bugs/m104-a-lagging-kept-replica-costs-the-past.md)).
+
+## Options
+
+The study approved 100 decisions, forked, and let the kept side approve 100 more before it rotated. The first three rows have its figures.
+
+| Option | Of the 100, it keeps | Verdict |
+|---|---|---|
+| The counts, as in 0.9.0 | All after a copy of disks, and none after a resume | It can let abandoned approvals stand |
+| Hashes with each rotation | None in either case | It passes both old tests, which is why the journal had proposed it. A late rotation's hashes all lie past the fork |
+| The same, and one hash a minute | All if they were 130 s old at the fork, and none if 5 s | **Chosen,** with the changes below |
+| A record as soon as a shard falls quiet, from a bucket of tokens | Not built | A quiet shard would lose nothing. But every rollback of a few seconds would become a salvage, and a fleet's shards would all record as a load begins |
+| The whole ladder of 28 hashes in each record | Not built | By calculation it saves a busy shard about a third of the minute, for four times the record's bytes |
+| Proof alone, in every salvage | Not built | It is one rule, but an ordinary rollback would lose a minute that its log still has |
+
+## What was built
+
+- **`Record::Outcomes`** has the hashes of the last eight outcomes that no record has yet. So the first record after a fork still proves the whole past of a quiet shard.
+- **The leader asks for it** by a command, within a minute of the first outcome that lacks one. The prototype looked only as it applied an entry, so a shard that fell idle never recorded its last outcomes. One record at a time is on its way, and no answer waits for it.
+- **A rotation takes one along,** since it goes to every witness anyway.
+- **The witnesses thread the records on a skip list,** with the code that threads a committee's links. A salvage bisects those of the fork's generation. The prototype read the whole ledger.
+- **A record inside the prefix that both ledgers share needs no read of the archive.** So an ordinary salvage reads at most a few hashes, and a damaged archive costs it nothing.
+- **A log that merely lags keeps everything.** While only disks go back, a generation has one sequence of outcomes. So the proof is demanded only on a sign of a second timeline: the operator's word, a record or a hash that differs, or a later generation with no record of this one's end.
+- **`Record::Salvaged`** has the last outcome that a salvage kept. Without it, a second rollback to the same disks would hide decisions that had been readable after the first.
+- **An outcome's hash now covers its epoch.** Both timelines can approve one request under rival epochs with the same number, and the archive would then give a certificate under the wrong one. It still fits one block of SHA-256, and one allocation takes the place of two.
+
+The rule by counts is left in `abandoned/counts.rs`. It judges a fleet at level 7, and the outcomes from before level 8, for which no ledger could get hashes in time. Without it, a fork from before the upgrade would lose its whole generation.
+
+## Wrong guesses
+
+- **That M104 was all in the rule of the fork.** The test of a log that had not marked its generation still failed with the proof in place. Its checkpoint refused to archive anything until the generation was witnessed. A salvage's checkpoint now archives what the fleet is proved to share.
+- **That a timer for each shard would do.** A lone record costs each node [four syncs](../fleet/one-machine.md#counting-the-syncs). With 50 busy shards and 3,000 nodes on one disk, that is 10,000 syncs a second by calculation. So all shards now keep to six moments a minute by the time of day. In the simulator, 24 shards' records then took 9 writes of a witness.
+  A single moment would share more. But a record could then follow its outcome at once, and whether a short rollback is seen would depend on the second at which it happened.
+
+## Cost
+
+These are from the simulator, on a busy machine. No fleet of 3,000 real nodes was run.
+
+| | |
+|---|---|
+| On a witness's disk, with its twin, its state and its checkpoints | 376 bytes a record, over 20,000 records that each had a write of their own. That is 0.2 GB a year for each busy shard |
+| In a witness's memory | The end of one list for each shard, and the store's own index |
+| To find one of those 20,000 | 43 µs, with the store in memory. A salvage finds about 15 |
+| 300 nodes, one shard, and 2,400 decisions in two minutes | 425,543 steps with its two records, and 417,830 without |
+| An idle shard | Nothing |
+
+A copy of disks can now lose the last minute before the fork, where the counts kept it. That is the price of never letting an abandoned approval stand.
+One gain was not sought: a shard that goes back by over a minute of decisions now knows of its loss, and holds references.
+
+## What no design can keep
+
+Both are in [the promises](../../docs/promises.md#if-a-timeline-is-given-up), and `timelines/proofs.rs` runs both executions of each.
+
+- **The last interval.** An approval comes just before the copy, or just after it on the abandoned side. The abandoned logs are the same, and the kept side has had nothing witnessed that depends on it.
+- **No log.** A hash cannot give back a decision.
+
+A log that is left only on nodes which the kept timeline's shard has moved off is not used, though its bytes are set aside. That is a choice of [M38's fix](bugs/m38-an-old-log-outranks-a-move.md), and the [open finds](../testing/open-finds.md) have it.
+
+## Checks
+
+Both expected failures pass unchanged, and so does V3's schedule. The random forks now demand their past after resumed machines too, and draw changes of leader and late rotations. Ordinary seeds draw waits of 0.1, 1, 5 and 60 s, and the 1,500 from 810000000 pass.
+
+| With this taken out | Of the 40 random forks, these fail | Scripts that fail |
+|---|---|---|
+| The proof, so that counts decide | 10 | 10 |
+| The records | 11 | 13 |
+| The doubt about a generation with no recorded end | 0 | 1 |
+| `Record::Salvaged` | 0 | 1 |
+| The epoch in the hash | 0 | 1 |
+
+Each is a planted bug in `mutants/bugs/timelines.toml`. The ordinary seeds were not run against them: their checker excuses `interrupted` after a loss of the fleet's disks.
