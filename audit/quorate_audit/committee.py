@@ -55,6 +55,8 @@ class Committee:
             self.live = configs.guarded(self.live, self._keys, rng, [])
         if ruled:
             self.live = configs.ruled(self.live, rng)
+        self._first = self.live
+        self._founding: Request | None = None
         self._generation: Json = {"generation": 0}
         self._epochs: dict[str, Json] = {}
         self._removed: list[str] = []
@@ -80,10 +82,17 @@ class Committee:
         """When the latest decision to end by votes was signed."""
 
     async def found(self) -> None:
-        self.live = await self._client.stamped(self.live)
-        self._epochs[wire.epoch_hash(self.live)] = self.live
-        await self._client.settle(Request("found", self.name, "", self._keys.found(self.live)))
+        """After a wipe, this makes a new committee of the same name and first members."""
+        first = await self._client.stamped(self._first)
+        self._epochs[wire.epoch_hash(first)] = self.live = first
+        self._founding = Request("found", self.name, "", self._keys.found(first))
+        await self._client.settle(self._founding)
         await self._read_live()
+
+    async def has_a_dead_founding(self) -> bool:
+        """Sends its founding again, as a thief would after a wipe."""
+        assert self._founding
+        return (await self._client.settle(self._founding)).refusal == "interrupted"
 
     async def keep_rotating(self) -> None:
         while True:

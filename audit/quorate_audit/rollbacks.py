@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from signal import SIGCONT, SIGSTOP
 
 from .committee import Committee, Pending
-from .record import Upset, now
+from .record import Upset, Wait, now
 from .signing import LONG_LIFE_MS
 from .stage import Stage
 
@@ -166,7 +166,7 @@ async def restore_fleet_past_rotations(stage: Stage) -> None:
 
 
 async def wipe_fleet(stage: Stage) -> None:
-    """Wipe every disk of the fleet, and found the same committees again."""
+    """Wipe every disk of the fleet, send the old foundings again, and found new committees."""
     committees = stage.load.committees
     bait = await Bait.lay(stage, committees[0])
     await bait.end(await_expiry=False)
@@ -177,6 +177,9 @@ async def wipe_fleet(stage: Stage) -> None:
         await stage.cluster.accept_empty(stage.nodes)
         stage.client.is_restored = True
         await stage.cluster.start(stage.nodes)
+        start, again = now(), asyncio.gather(*(each.has_a_dead_founding() for each in committees))
+        are_dead = all(await stage.expect("the old foundings are answered", again))
+        stage.recorder.add(Wait("the old foundings are refused", start, now(), happened=are_dead))
         await stage.expect("the foundings", asyncio.gather(*(each.found() for each in committees)))
         await bait.end_otherwise()
         await stage.recovery()
