@@ -220,11 +220,32 @@ fn resilience(config: &Config) -> String {
             "0 lost keys; one loss can leave it to the guardians".into()
         }
         0 => "WARNING: 0 lost keys; one loss can stop it from ever rotating again".into(),
-        rotating if rotating == deciding || !config.rules.is_empty() => count(rotating, "lost key"),
+        rotating if !config.rules.is_empty() => resilience_of_rules(config, rotating),
+        rotating if rotating == deciding => count(rotating, "lost key"),
         rotating => {
             format!("{} (it could still decide with {deciding} lost)", count(rotating, "lost key"))
         }
     }
+}
+
+/// Weights do not count under a rule, so it can be stopped by fewer losses than the `rotating` that
+/// rotations survive.
+fn resilience_of_rules(config: &Config, rotating: usize) -> String {
+    let may_open = |name: &Name| config.members.iter().any(|it| it.name == *name && it.may_open);
+    let spare = |it: &Clause| {
+        let opener = it.except_opener && it.members.iter().any(may_open);
+        it.members.len() - usize::from(it.need) - usize::from(opener)
+    };
+    let Some(least) = config.clauses().map(spare).min().filter(|it| *it < rotating) else {
+        return count(rotating, "lost key");
+    };
+    let weakest = config.rules.iter().filter(|it| it.clauses.iter().any(|it| spare(it) == least));
+    let stopped = match &Vec::from_iter(weakest.map(|it| it.name))[..] {
+        [one] => format!("the rule {one}"),
+        many => format!("the rules {}", list(many)),
+    };
+    let (survived, lost) = (count(rotating, "lost key"), count(least + 1, "lost key"));
+    format!("{survived} for rotations, but {lost} can stop {stopped}")
 }
 
 /// Every difference between two configurations, as a mark, a subject and a detail.

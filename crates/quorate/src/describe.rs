@@ -186,7 +186,7 @@ pub fn payload(payload: &Payload) -> String {
 /// At least one row.
 fn wrap(line: &str, columns: usize) -> Vec<String> {
     let (mut rows, mut row, mut used) = (Vec::new(), String::new(), 0);
-    for piece in visible::line(line) {
+    for piece in unbroken(line, columns - 1) {
         // The most that a terminal may give it: not all of them join emoji or draw Greek narrow.
         let width: usize = piece.chars().filter_map(UnicodeWidthChar::width_cjk).sum();
         if used + width > columns && used > 0 {
@@ -201,6 +201,21 @@ fn wrap(line: &str, columns: usize) -> Vec<String> {
     }
     rows.push(row);
     rows
+}
+
+/// The pieces of a line, with each number or word as one if it has at most `longest` characters.
+/// A row that ended inside an amount would show a smaller one.
+fn unbroken(line: &str, longest: usize) -> Vec<String> {
+    let is_in_word =
+        |piece: &str| piece.chars().all(|c| c.is_ascii_alphanumeric() || ".,_'".contains(c));
+    let (pieces, mut joined) = (Vec::from_iter(visible::line(line)), Vec::new());
+    for word in pieces.chunk_by(|a, b| is_in_word(a) && is_in_word(b)) {
+        match word.len() <= longest {
+            true => joined.push(word.concat()),
+            false => joined.extend(word.iter().map(ToString::to_string)),
+        }
+    }
+    joined
 }
 
 /// The start of a payload, on one line.

@@ -121,7 +121,7 @@ fn founding(config: &Config) -> Vec<Row> {
 fn needs(config: &Config) -> impl Iterator<Item = Row> {
     let clause = |it: &Clause| {
         let exception = if it.except_opener { " except opener" } else { "" };
-        format!("{} of a clause{exception}", it.need)
+        format!("{} of {}{exception}", it.need, words::count(it.members.len(), "member"))
     };
     let rules = config.rules.iter().map(move |it| {
         (format!("rule {}", it.name), Vec::from_iter(it.clauses.iter().map(clause)).join("; "))
