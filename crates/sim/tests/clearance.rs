@@ -4,6 +4,8 @@
 mod doubts;
 #[path = "clearance/payer.rs"]
 mod payer;
+#[path = "clearance/random.rs"]
+mod random;
 #[path = "scripts/script.rs"]
 mod script;
 
@@ -56,6 +58,17 @@ impl Story {
         let last = story.prepare(0, seated, &[1, 2, THIEF]);
         story.script.execute(0, last);
         story
+    }
+
+    /// From level 7 to this release's.
+    fn upgrade(&mut self) {
+        let (script, all) = (&mut self.script, Vec::from_iter(0..9));
+        script.cut_power(&all);
+        all.iter().for_each(|node| script.world.machine(*node).has_next_release = true);
+        script.start(&all);
+        script.world.sleep(5000);
+        script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
+        script.world.sleep(5000);
     }
 
     fn terms(&mut self, node: NodeId) -> Terms {
@@ -272,7 +285,7 @@ fn a_waiting_revocation_is_not_denied_while_its_shard_is_down_nor_forgotten_with
     let shard = script.replicas(0);
     let other = script.others(&shard)[0];
     script.cut_power(&shard);
-    assert_eq!(script.view(other).revocation, Some(reply::Revocation::Unknown));
+    assert_eq!(script.view(other).revocation, Some(reply::Revocation::Unfinished));
     shard.iter().for_each(|node| script.world.machine(*node).disk.wipe());
     script.start(&shard);
     script.world.sleep(30_000);
@@ -465,22 +478,27 @@ fn a_restore_holds_every_approval_until_a_witnessed_pardon_and_no_witness_denies
     let mut story = Story::new(9, 1000);
     let loot = story.decide(THIEF, THIEF);
     let backup = Backup::take(&mut story.script.world, 0).unwrap();
+    let shard = story.script.replicas(0);
     let (script, all) = (&mut story.script, Vec::from_iter(0..9));
     script.cut_power(&all);
     script.world.drop_frames();
     all.iter().for_each(|node| script.world.machine(*node).disk.wipe());
     backup.restore(&mut script.world, &[]);
     script.start(&all);
+    script.world.sleep(5000);
+    // The backup's ledger had every hold.
+    let others = script.others(&shard);
+    script.cut_power(&shard);
+    assert_eq!(script.view(others[0]).revocation, Some(Unknown));
+    script.start(&shard);
     assert_eq!(story.tally(loot.read()).clearance, Some(Frozen));
     story.script.order(0, fleet::Order::CloseProving {}).unwrap();
     story.script.world.sleep(5000);
     story.revocation = Some(Lost);
     story.expect(&loot, Frozen);
 
-    let shard = story.script.replicas(0);
-    let others = story.script.others(&shard);
     story.script.cut_power(&shard);
-    assert_eq!(story.script.view(others[0]).revocation, Some(Unknown));
+    assert_eq!(story.script.view(others[0]).revocation, Some(Lost));
     story.script.start(&shard);
 
     let last = story.prepare_pardon(Suspect::LOST);
@@ -494,14 +512,14 @@ fn a_restore_holds_every_approval_until_a_witnessed_pardon_and_no_witness_denies
     story.revocation = None;
     story.expect(&loot, Clear);
 
-    // The witnesses cannot tell this pardon from one that followed an earlier restore.
+    // A salvage closes proving again, and the pardon must outlast that.
     let script = &mut story.script;
     script.world.draw_restore_id();
     script.cut_power(&shard);
     shard.iter().for_each(|node| script.world.machine(*node).disk.wipe());
     script.start(&shard);
     script.world.sleep(30_000);
-    assert_eq!(script.view(shard[0]).revocation, Some(Lost));
+    assert_eq!(script.view(shard[0]).revocation, None);
 }
 
 #[test]

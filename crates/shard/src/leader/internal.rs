@@ -7,6 +7,7 @@ use crate::state::{Command, PARTS_OF_RETENTION};
 use crate::{Context, Effect, Shortage};
 use quorate_consensus::Index;
 use quorate_protocol::fleet::RosterReceipt;
+use quorate_protocol::fleet::since;
 use quorate_protocol::ledger::Ballot;
 use quorate_protocol::{Millis, Name, ShardId};
 
@@ -90,6 +91,14 @@ impl InternalCommands {
         commands.extend(begins_hold.then_some(Command::Hold { closed_by_ms: None }));
         if cx.has_closed_proving && (begins_hold || state.awaits_closing()) {
             commands.push(Command::CloseProving);
+        }
+        // A salvage forgets that proving is open, so the node's own word counts too.
+        let may_be_proving = begins_hold || cx.is_restored && !cx.has_closed_proving;
+        if cx.level.max(state.level()) >= since::RECORDED_HOLDS
+            && state.may_record_holds()
+            && !may_be_proving
+        {
+            commands.push(Command::RecordHolds);
         }
         let lost = cx.lost_histories.get(&shard.group.id()).map(|it| it.through);
         if let Some(through) = lost.filter(|it| *it > state.lost_through()) {

@@ -97,34 +97,54 @@ fn a_salvage_holds_for_a_quorum_that_is_larger_than_its_reports_show() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M111: ")]
 fn but_not_for_four_who_were_no_quorum() {
-    assert!(backed_by_four().0.after_a_salvage().is_none(), "open bug M111: it is held");
+    assert_eq!(backed_by_four().0.after_a_salvage(), None);
+}
+
+/// In their order, in which the first get the places for reports.
+fn strangers(count: usize) -> Vec<quorate_crypto::PublicKey> {
+    let former = |nth: usize| quorate_crypto::Hash::of(&nth.to_le_bytes()).0;
+    let keys = (0..).filter_map(|nth| quorate_crypto::PublicKey::from_bytes(&former(nth)).ok());
+    std::collections::BTreeSet::from_iter(keys.take(count)).into_iter().collect()
 }
 
 #[test]
-fn a_salvage_holds_for_the_keys_that_no_report_names_until_the_loss_is_pardoned() {
-    let revoke = |count| {
-        move |it: &mut Config| {
-            let former = |nth: usize| quorate_crypto::Hash::of(&nth.to_le_bytes()).0;
-            let keys =
-                (0..).filter_map(|nth| quorate_crypto::PublicKey::from_bytes(&former(nth)).ok());
-            // The first in this order get the places.
-            let keys =
-                std::collections::BTreeSet::from_iter(keys.take(MAX_REPORTS_OF_STRANGERS + 1));
-            keys.into_iter().take(count).for_each(|key| it.revoke(key));
-        }
-    };
+fn a_key_that_no_report_names_is_held_until_it_is_pardoned_or_at_level_7_until_the_loss_is() {
+    let keys = strangers(MAX_REPORTS_OF_STRANGERS + 1);
+    for (level, last_subject) in [(7, Suspect::LOST), (8, keys[MAX_REPORTS_OF_STRANGERS].into())] {
+        let mut story = Story::locked(level);
+        let last = story.prepare_edit(0, |it| it.revoked.extend(&keys));
+        story.script.insist(0, last).unwrap();
+        assert_eq!(story.after_a_salvage(), Some(Unfinished));
+        let last = story.prepare_edit(0, |it| it.revoked.extend(&keys[..MAX_REPORTS_OF_STRANGERS]));
+        assert_eq!(story.after_waiting_out(last), Some(Unfinished));
+        assert_eq!(story.after_a_salvage(), Some(Unfinished));
+        let read = Request::Reports { committee: story.script.name };
+        let Ok(Reply::Reports(reports)) = story.script.insist(0, read) else { panic!("no reports") };
+        assert_eq!(Vec::from_iter(reports.keys.iter().map(|it| it.key)), [last_subject]);
+        let last = story.prepare_pardon(last_subject);
+        assert_eq!(story.after_waiting_out(last), None);
+        assert_eq!(story.after_a_salvage(), None);
+    }
+}
+
+#[test]
+fn past_a_thousand_held_keys_the_loss_stands_for_the_rest() {
     let mut story = Story::locked(fleet::LEVEL);
-    let last = story.prepare_edit(0, revoke(MAX_REPORTS_OF_STRANGERS + 1));
-    story.script.insist(0, last).unwrap();
-    assert_eq!(story.after_a_salvage(), Some(Unfinished));
-    let last = story.prepare_edit(0, revoke(MAX_REPORTS_OF_STRANGERS));
+    let keys = strangers(MAX_REVOKED + 1);
+    for part in keys.chunks(MAX_REVOKED / 2) {
+        let last = story.prepare_edit(0, |it| it.revoked.extend(part));
+        story.script.insist(0, last).unwrap();
+        assert_eq!(story.after_a_salvage(), Some(Unfinished));
+    }
+    let nonce = Nonce(story.nonces.to_be_bytes());
+    let pardon = Pardon::after(&story.script.epoch, keys[..MAX_PARDONED].iter().map(|it| (*it).into()), nonce);
+    let last = story.prepare_edit(0, |it| it.pardon = pardon);
     assert_eq!(story.after_waiting_out(last), Some(Unfinished));
     assert_eq!(story.after_a_salvage(), Some(Unfinished));
-    let last = story.prepare_pardon(Suspect::LOST);
+    let pardon = Pardon::after(&story.script.epoch, [Suspect::LOST, keys[MAX_REVOKED].into()], Nonce::ZERO);
+    let last = story.prepare_edit(0, |it| it.pardon = pardon);
     assert_eq!(story.after_waiting_out(last), None);
-    assert_eq!(story.after_a_salvage(), None);
 }
 
 #[test]
