@@ -78,7 +78,7 @@ impl Run {
     fn play(mut self, may_upgrade: bool) -> usize {
         use Step::*;
         let steps = [
-            Report, BackAlone, Revoke, Revoke, Remove, Pardon, Pardon, Drill, PowerCut, Salvage, Salvage, CopyDisks,
+            Report, BackAlone, Revoke, Revoke, Remove, Pardon, Pardon, Pardon, Drill, PowerCut, Salvage, Salvage, CopyDisks,
             RollBack, BackUp, Restore, Upgrade,
         ];
         for _ in 0..STEPS {
@@ -119,7 +119,7 @@ impl Run {
                 self.model.held.extend(Some(key).filter(|it| live.holds(it) && self.model.reported.contains(it)));
             }
             (Step::Pardon, _) => {
-                let pardons_loss = all.is_empty() || self.rng.random();
+                let pardons_loss = all.is_empty() || self.rng.random_bool(0.6);
                 let keys = all.into_iter().map(Suspect::Key).chain(pardons_loss.then_some(Suspect::LOST));
                 let pardon = Pardon::after(&live, keys, Nonce(self.story.nonces.to_be_bytes()));
                 self.rotate(Config { pardon, ..live.config().clone() });
@@ -185,7 +185,10 @@ impl Run {
     }
 
     fn restore(&mut self) {
-        let Some((backup, model)) = self.backup.take() else { return };
+        if self.backup.is_none() {
+            self.suffer(Step::BackUp);
+        }
+        let (backup, model) = self.backup.take().unwrap();
         let (script, all) = (&mut self.story.script, Vec::from_iter(0..9));
         let shard = script.replicas(0);
         script.cut_power(&all);
