@@ -138,7 +138,8 @@ class Committee:
         # A pardon must settle what a thaw must.
         are_stolen |= self._client.is_restored and "pardon" not in parent["config"]
         proposed = configs.successor(parent, self._keys, self._rng, frozen, gone, are_stolen)
-        if self._ruled:
+        # New rules could take a member's vote, which a freeze forbids.
+        if self._ruled and not (frozen or parent["config"]["frozen"]):
             proposed = configs.ruled(proposed, self._rng)
         if self._client.is_restored:
             proposed = configs.after_restore(parent, proposed)

@@ -61,13 +61,15 @@ def successor(
     Those keys are revoked if they `are_stolen`, and with or during a freeze.
     """
     gone = gone or leavers(parent, rng)
+    has_a_freeze = frozen or parent["config"]["frozen"]
     staying = [member for member in parent["config"]["members"] if member["key"] not in gone]
     rng.shuffle(staying)
     members = [member | {"weight": rng.randint(1, 3), "may_open": True} for member in staying]
     members += [_newcomer(keys, rng) for _ in range(max(1, rng.randint(3, 5) - len(members)))]
-    if rng.random() < 0.3:
+    # In a freeze, only a key that is revoked may lose a power.
+    if rng.random() < 0.3 and not has_a_freeze:
         members[0] |= rng.choice([{"weight": 0}, {"may_open": False}])
-    is_incident = frozen or parent["config"]["frozen"] or are_stolen
+    is_incident = has_a_freeze or are_stolen
     revoked = wire.in_order({*wire.revoked(parent), *(gone if is_incident else ())})
     return _child(parent, _config(members, rng, frozen) | ({"revoked": revoked} if revoked else {}))
 

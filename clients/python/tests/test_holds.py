@@ -205,11 +205,3 @@ def test_the_documented_loop_is_safe_as_written(client, committee, rotate, alice
 
     exec(loop, {"client": client, "treasury": committee, "pay": pay, "paid": paid})
     assert paid == [b"first", b"pay Acme"]
-
-
-def test_a_wait_holds_what_a_key_signed_that_left_in_a_freeze(committee, rotate, alice, bob):
-    stolen = approve(committee, b"loot", alice, bob)
-    rotate(frozen=True)
-    rotate(frozen=False, remove=["bob"], routine=True)
-    with pytest.raises(Held, match="revoked"):
-        stolen.wait(30)

@@ -30,16 +30,14 @@ export function firstConfig(founding: Founding): Config {
 export interface Succession extends Changes {
   /** Reported keys that were not stolen. */
   pardon?: readonly Suspect[];
-  /** Keys that leave with or during a freeze, and were not stolen. Any other must be revoked. */
-  routine?: readonly PublicKey[];
 }
 
-/** The epoch that these changes make of `epoch`. */
+/** The epoch that these changes make of `epoch`. A key that leaves with or during a freeze must be revoked. */
 export function successor(epoch: Epoch, succession: Succession): Epoch {
   checkObject("the changes", succession);
-  const { pardon = [], routine = [], ...changes } = succession;
+  const { pardon = [], ...changes } = succession;
   const config = call<Config>("change", { config: epoch.config, changes });
-  return call("successor", { epoch, config, pardon, nonce: newNonce(), routine });
+  return call("successor", { epoch, config, pardon, nonce: newNonce() });
 }
 
 export function hashOf(epoch: Epoch): Hash {

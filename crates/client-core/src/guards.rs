@@ -1,4 +1,4 @@
-//! When a signer abstains, and what a rotation must explain.
+//! When a signer abstains.
 //!
 //! A decision is judged by the epoch that it captured, so a thief's open and approval still count
 //! after the key is replaced. The service must count them. Whoever is asked to finish the decision
@@ -8,7 +8,7 @@ use crate::error::require;
 use crate::{Committee, Error, Reader, Service};
 use quorate_crypto::{BulkVerifier, Claim, PublicKey};
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::{Config, Epoch, EpochNumber, Id, Name, Open, Signed};
+use quorate_protocol::{Epoch, EpochNumber, Id, Open, Signed};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -138,17 +138,4 @@ pub fn check_opens(all: &[(&Signed<Open>, &Epoch)], verifier: &BulkVerifier) -> 
 /// Whether `key` may open decisions in `epoch`.
 pub fn may_open(epoch: &Epoch, key: &PublicKey) -> bool {
     epoch.member(key).is_some_and(|member| member.may_open)
-}
-
-/// The first key that leaves with or during a freeze, and that nobody has `explained` as stolen or not.
-///
-/// Only people know. To revoke an honest key ends its reports, and to spare a stolen one pays its thief.
-pub fn unexplained_leaver<'a>(
-    old: &'a Config,
-    new: &Config,
-    explained: impl Fn(&PublicKey) -> bool,
-) -> Option<(Name, &'a PublicKey)> {
-    let staying = foldhash::HashSet::from_iter(new.holders().map(|(_, key)| key));
-    let mut leavers = old.holders().filter(|(_, key)| !staying.contains(key));
-    leavers.find(|(_, key)| !explained(key)).filter(|_| old.frozen || new.frozen)
 }

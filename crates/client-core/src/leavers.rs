@@ -1,8 +1,8 @@
 //! The keys that left in a freeze, and that nobody marked as stolen.
 //!
-//! Release 0.3.0 had no mark, and its guide stopped a thief by a freeze, a removal and a thaw. A client of
-//! one's own can still do that. So until a committee has revoked a key, and so shown that it can, every
-//! payer takes such a key for stolen.
+//! From level 8 the service refuses such a rotation, but older chains can have one. Release 0.3.0 could not
+//! revoke a key at all, and its guide stopped a thief by a freeze, a removal and a thaw. So every payer takes
+//! such a key for stolen.
 
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
@@ -39,9 +39,13 @@ pub fn removes(parent: &Epoch, child: &Epoch, deed: Deed, key: &PublicKey) -> bo
     deed.is_allowed(parent, key) && !deed.is_allowed(child, key)
 }
 
-/// Whether the keys that this step [`removes`] are taken for stolen.
-pub fn is_unmarked_incident(parent: &Epoch, child: &Epoch) -> bool {
-    (parent.config().frozen || child.config().frozen) && !child.config().has_revoked_any()
+/// Whether this step [`removes`] that power with or during a freeze, and does not revoke `key`.
+pub fn removes_in_a_freeze(parent: &Epoch, child: &Epoch, deed: Deed, key: &PublicKey) -> bool {
+    has_a_freeze(parent, child) && removes(parent, child, deed, key) && !child.has_revoked(key)
+}
+
+fn has_a_freeze(parent: &Epoch, child: &Epoch) -> bool {
+    parent.config().frozen || child.config().frozen
 }
 
 /// For each power that a key has lost so, the last epoch that took it.
@@ -75,10 +79,10 @@ impl Leavers {
 
     /// Steps may come in any order.
     pub fn note(&mut self, parent: &Epoch, child: &Epoch) {
-        if is_unmarked_incident(parent, child) {
+        if has_a_freeze(parent, child) {
             let powers =
                 parent.keys().flat_map(|key| [(Deed::Opened, *key), (Deed::Approved, *key)]);
-            let lost = powers.filter(|(deed, key)| removes(parent, child, *deed, key));
+            let lost = powers.filter(|(deed, key)| removes_in_a_freeze(parent, child, *deed, key));
             self.merge(Self(lost.map(|it| (it, child.number())).collect()));
         }
     }

@@ -10,7 +10,7 @@
 //! - [`feed`] says where a reader begins, and which approval may be paid when.
 //! - [`Held`] says why an approval must not be acted on, and what ends that.
 //! - A [`watch`] tells each event, through any outage or restart.
-//! - [`guards`] say when a signer abstains, and what a rotation must explain.
+//! - [`guards`] say when a signer abstains.
 //! - [`Doubts`] are the writes of which a copy may still take effect. [`references`] make an open safe to repeat.
 //! - [`Changes`] spell a committee's next configuration, and [`retirement`] plans the votes that drop a key.
 //! - [`visible`] and [`words`] show a person all that a signature would cover.

@@ -3,7 +3,7 @@
 //! What a file leaves out takes its default, as at a founding. The host reads the file, and the keys that it names.
 
 use crate::error::{invalid, require};
-use crate::{Changes, Error, guards};
+use crate::{Changes, Error};
 use quorate_crypto::PublicKey;
 use quorate_protocol::{
     Config, Guardian, Member, Millis, Name, NameError, Rule, RuleError, Weight,
@@ -166,12 +166,10 @@ impl Layout {
 }
 
 /// What `live` becomes by `changes`, which are made to the configuration of a `file` if there is one.
-/// `is_routine` says that the keys which leave unrevoked were not stolen.
 pub fn next_config(
     live: &Config,
     file: Option<Config>,
     changes: &Changes,
-    is_routine: bool,
 ) -> Result<Config, Error> {
     let mut base = file.unwrap_or_else(|| live.clone());
     // A file is kept for years, so it cannot speak for whoever proposes it today.
@@ -189,13 +187,7 @@ pub fn next_config(
         config.max_life_ms >= SHORTEST_LIFE_MS || config.max_life_ms == live.max_life_ms,
         "the longest life must be at least a minute, since it also bounds the proposal that would raise it"
     );
-    let is_explained = |key: &PublicKey| is_routine || changes.revoke.contains(key);
-    match guards::unexplained_leaver(live, &config, is_explained) {
-        Some((name, key)) => Err(invalid(format!(
-            "{name}'s key leaves in a freeze, so say whether it was stolen: pass --revoke {key}, or --routine"
-        ))),
-        None => Ok(config),
-    }
+    Ok(config)
 }
 
 impl People {

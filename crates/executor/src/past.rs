@@ -1,7 +1,7 @@
 //! The end of a committee's chain, and the hold that it puts on an approval.
 
 use crate::record::Hold;
-use quorate_client::leavers::{Deed, is_unmarked_incident, removes};
+use quorate_client::leavers::{Deed, removes, removes_in_a_freeze};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::{Clearance, Epoch, EpochNumber};
@@ -37,16 +37,15 @@ impl Past {
         Some(hold.expect("the captured epoch has revoked none of its own keys"))
     }
 
-    /// The hold for an incident that has no mark, since a client of release 0.3.0 could make none. The
-    /// sign is that a key left with or during a freeze, in a committee that had never marked one.
+    /// The hold for a key that left with or during a freeze and was not revoked, as release 0.3.0 removed a thief.
     ///
     /// That release also held for a key which left before a freeze. So does this, if the approval
     /// `is_inherited` from it, or an incident that spans the upgrade would pay its thief at the thaw.
     pub fn unmarked_incident(&self, certificate: &Certificate, is_inherited: bool) -> Option<Hold> {
         let is_calm = |step: &&[Arc<Epoch>]| step.iter().all(|epoch| !epoch.config().frozen);
         let steps = self.steps(certificate).skip_while(is_calm);
-        let steps = steps.filter(|it| is_inherited || is_unmarked_incident(&it[1], &it[0]));
-        self.last_step(steps, certificate, "retired in an incident", removes)
+        let strikes = if is_inherited { removes } else { removes_in_a_freeze };
+        self.last_step(steps, certificate, "retired in an incident", strikes)
     }
 
     /// Every epoch that could be the one of its hold.

@@ -1,7 +1,7 @@
 //! A key that is said to be stolen, and what ends such a report.
 
 use crate::canonical::Canonical;
-use crate::{Epoch, MAX_REVOKED, Member, Proposal, Terms};
+use crate::{Epoch, EpochError, MAX_REVOKED, Member, Proposal, Terms};
 use quorate_crypto::{Hash, KeyError, PublicKey, fixed_bytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{borrow::Cow, cell::OnceCell, collections::BTreeSet, fmt, str::FromStr};
@@ -144,6 +144,16 @@ impl Epoch {
             self.decides(&old.key) && !next.decides(&old.key)
                 || next.member(&old.key).is_none_or(|new| old.may_open && !new.may_open)
         })
+    }
+
+    /// Refuses to [demote](Self::demoted_by) a member with or during a freeze, unless `next` revokes that key.
+    /// Nothing would show whether it was stolen.
+    pub fn check_leavers(&self, next: &Self) -> Result<(), EpochError> {
+        if !self.config().frozen && !next.config().frozen {
+            return Ok(());
+        }
+        let unrevoked = self.demoted_by(next).find(|it| !next.has_revoked(&it.key));
+        unrevoked.map_or(Ok(()), |it| Err(EpochError::LeavesInFreeze(it.name)))
     }
 
     /// What it does to the reports that stood before it.

@@ -150,11 +150,6 @@ pub struct Incident {
     /// Mark a public key as stolen, for good: it loses any seat, and the approvals that rest on it are held
     #[arg(long, value_name = "KEY", value_parser = quorate_keys::read_public_key)]
     revoke: Vec<PublicKey>,
-    /// The keys that leave unrevoked were not stolen. It must be said if any leaves with or during a freeze
-    // It lets an honest member leave during a freeze. It is off because the thaw then pays what that key
-    // approved. Turn it on only if you know that it was not stolen. See `journal/clients/stopping-a-key.md`.
-    #[arg(long)]
-    pub routine: bool,
     /// Open no decisions until a later rotation unfreezes
     #[arg(long, conflicts_with = "unfreeze")]
     freeze: bool,
@@ -179,7 +174,7 @@ impl Edits {
             config.map_err(usage).with_context(|| path.display().to_string())
         };
         let file = self.settings.file.as_ref().map(read).transpose()?;
-        next_config(to, file, &self.changes(), self.incident.routine).map_err(usage)
+        next_config(to, file, &self.changes()).map_err(usage)
     }
 
     fn changes(&self) -> Changes {

@@ -23,7 +23,10 @@ impl Session {
         pardon: &[Suspect],
     ) -> Result<Epoch> {
         let given = Pardon::after(live, pardon.iter().copied(), quorate_client::nonce());
-        let make = |config| live.settling(config, given.clone()).map_err(usage);
+        let make = |config| {
+            let next = live.settling(config, given.clone()).map_err(usage)?;
+            live.check_leavers(&next).map(|()| next).map_err(usage)
+        };
         if live.config().frozen && !config.frozen || !pardon.is_empty() {
             let reports = self.client()?.reports(live.committee()).await?;
             let mut keys = reports.unsettled_by(&make(Config { frozen: true, ..config.clone() })?);

@@ -425,7 +425,11 @@ impl Load {
         };
         let config =
             if self.is_calm { configs::plain() } else { configs::changed(world, epoch.config()) };
-        let next = Arc::new(self.successor(world, &epoch, config));
+        let only_frozen = Config { frozen: config.frozen, ..epoch.config().clone() };
+        let mut next = Arc::new(self.successor(world, &epoch, config));
+        if epoch.check_leavers(&next).is_err() {
+            next = Arc::new(self.successor(world, &epoch, only_frozen));
+        }
         self.epochs.insert(next.hash(), next.clone());
         let proposal = Proposal { next, proposer, terms };
         let id = proposal.id();

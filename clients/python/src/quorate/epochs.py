@@ -160,7 +160,7 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
             max_life_ms=max_life // MILLISECOND,
             frozen=frozen,
         )
-        return config._meaning(frozenset(), keeps_freeze=frozen is None)
+        return config._meaning(keeps_freeze=frozen is None)
 
     def changed(
         self,
@@ -175,12 +175,10 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         stop_threshold: int | None = None,
         max_life: timedelta | None = None,
         frozen: bool | None = None,
-        routine: bool = False,
     ) -> Config:
         """Removes by name, then adds. A threshold that was the default follows the default.
 
-        `revoke` marks keys as stolen, for good, and takes their seats. `routine` says that the
-        members who leave in this call were not robbed, which `Epoch.successor` asks in a freeze.
+        `revoke` marks keys as stolen, for good, and takes their seats.
         Each of `rules` is added, or replaces the rule of its name.
         """
         config = _changed(
@@ -196,8 +194,7 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
             max_life_ms=None if max_life is None else max_life // MILLISECOND,
             frozen=frozen,
         )
-        excused = self._excused | self.keys if routine else self._excused
-        return config._meaning(excused, self._keeps_freeze and frozen is None)
+        return config._meaning(self._keeps_freeze and frozen is None)
 
     def safeguarded(
         self,
@@ -208,28 +205,23 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     ) -> Config:
         """Replaces all safeguards. By default, a veto takes more weight than any one member has."""
         if not (rotation_delay or recovery) and veto_threshold is None:
-            return self._with(safeguards=None)._meaning(self._excused, self._keeps_freeze)
+            return self._with(safeguards=None)._meaning(self._keeps_freeze)
         if veto_threshold is None:
             veto_threshold = call("defaults", dict, config=self)["veto_threshold"]
         safeguards = Safeguards(rotation_delay // MILLISECOND, veto_threshold, recovery)
-        return self._with(safeguards=safeguards)._meaning(self._excused, self._keeps_freeze)
+        return self._with(safeguards=safeguards)._meaning(self._keeps_freeze)
 
     def _with(self, **fields: Any) -> Config:
         """Unlike `replace`, it checks the result."""
         return Config(**{**asdict(self), **fields})
 
     @property
-    def _excused(self) -> frozenset[str]:
-        """The keys that `changed` dropped as `routine`. This is neither signed nor saved."""
-        return frozenset(vars(self).get("excused", ()))
-
-    @property
     def _keeps_freeze(self) -> bool:
         """Whether its maker said nothing of `frozen`. This is neither signed nor saved."""
         return bool(vars(self).get("keeps_freeze"))
 
-    def _meaning(self, excused: frozenset[str], keeps_freeze: bool) -> Config:
-        vars(self).update(excused=excused - self.keys, keeps_freeze=keeps_freeze)
+    def _meaning(self, keeps_freeze: bool) -> Config:
+        vars(self).update(keeps_freeze=keeps_freeze)
         return self
 
     @property
@@ -287,18 +279,15 @@ class Epoch(Signable, frozen=True, dict=True):
         """One that names no generation. To found a committee, use `Client.first_epoch`."""
         return cls(network, committee, ZERO_HASH, 1, ZERO_HASH, config)
 
-    def successor(
-        self, config: Config, *, pardon: Iterable[str] = (), routine: bool = False
-    ) -> Epoch:
+    def successor(self, config: Config, *, pardon: Iterable[str] = ()) -> Epoch:
         """What is revoked, reported or pardoned is carried on, whether or not `config` lists it.
 
         `pardon` names reported keys that were not stolen. A key that leaves with or during a freeze
-        must be revoked, unless that is `routine`: only people know whether it was stolen.
+        must be revoked. If it was not stolen, replace it after the thaw.
         """
         if self.config.frozen and config._keeps_freeze and not config.frozen:
             config = config.changed(frozen=True)
-        excused = self.config.keys if routine else config._excused
-        arguments = {"config": config, "pardon": tuple(pardon), "routine": excused}
+        arguments = {"config": config, "pardon": tuple(pardon)}
         return call("successor", Epoch, epoch=self, nonce=secrets.token_hex(16), **arguments)
 
     @property

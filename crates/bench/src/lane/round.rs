@@ -53,6 +53,12 @@ impl Lane<'_> {
     ) -> Rc<Seating> {
         let (layout, workload) = (&self.plan.layout, &self.plan.layout.workload);
         let mut members = named.members.clone();
+        if frozen || named.epoch.config().frozen {
+            // No member may leave with or during a freeze, unless that key is revoked.
+            let config = Config { frozen, ..named.epoch.config().clone() };
+            let epoch = named.epoch.settling(config, None).expect("a valid committee");
+            return Rc::new(Seating { epoch: Arc::new(epoch), members, rule: named.rule });
+        }
         for _ in 0..members.len().min(workload.rotation_swap as usize) {
             members.remove(self.rng.random_range(0..members.len()));
         }
@@ -60,8 +66,7 @@ impl Lane<'_> {
         let size = size.clamp(workload.size.least(), workload.size.most());
         layout.fill(&mut members, size as usize, &named.members, &mut self.rng);
         let config = layout.config(committee, named.epoch.number() + 1, &members, rule);
-        let epoch =
-            named.epoch.settling(Config { frozen, ..config }, None).expect("a valid committee");
+        let epoch = named.epoch.successor(config).expect("a valid committee");
         Rc::new(Seating { epoch: Arc::new(epoch), members, rule })
     }
 

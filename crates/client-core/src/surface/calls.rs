@@ -7,7 +7,7 @@ use crate::leavers::Leavers;
 use crate::plan::{self, Plan};
 use crate::trust::check_giver;
 use crate::watch::{Outage, Outages, Sign};
-use crate::{Changes, Error, VerifiedCertificate, guards};
+use crate::{Changes, Error, VerifiedCertificate};
 use quorate_crypto::{
     Assertion, Batch, Claim, Hash, PublicKey, Signature, SignatureError, TypedData,
 };
@@ -35,14 +35,13 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         "has_revoked"(config: Config, key: PublicKey) => in_any_epoch(config)?.has_revoked(&key),
         "epoch_hash"(epoch: Epoch) => epoch.hash(),
         "check_new"(epoch: Epoch) => epoch.check_new().map(|()| true).map_err(invalid)?,
-        // `routine` lists the keys that may leave in a freeze without being revoked. `nonce` is random.
+        // `nonce` is random.
         "successor"(
             epoch: Epoch,
             config: Config,
             pardon: Vec<Suspect>,
-            nonce: Nonce,
-            routine: Vec<PublicKey>
-        ) => successor(&epoch, config, Pardon::after(&epoch, pardon, nonce), &routine)?,
+            nonce: Nonce
+        ) => successor(&epoch, config, Pardon::after(&epoch, pardon, nonce))?,
         "shard_of"(committee: Name, shards: u32) => committee.shard(shards),
         "period"(page: reply::Items, now_ms: Millis, since_ms: Option<Millis>) =>
             super::pages::Period::of(page, now_ms, since_ms),
@@ -238,23 +237,13 @@ fn in_any_epoch(config: Config) -> Result<Epoch, Error> {
     Epoch::new(any, name, any, EpochNumber::MAX, any, config).map_err(invalid)
 }
 
-fn successor(
-    epoch: &Epoch,
-    config: Config,
-    pardon: Option<Pardon>,
-    routine: &[PublicKey],
-) -> Result<Epoch, Error> {
+fn successor(epoch: &Epoch, config: Config, pardon: Option<Pardon>) -> Result<Epoch, Error> {
     // Another order of the names would make a freeze wait out the time lock.
     let freeze = Config { frozen: true, ..epoch.config().clone() };
     let only_freezes = !epoch.config().frozen && plan::is_unchanged(&freeze, &config);
     let config = if only_freezes { freeze } else { config };
     let next = epoch.settling(config, pardon).map_err(invalid)?;
-    let explained = |key: &PublicKey| next.has_revoked(key) || routine.contains(key);
-    if let Some((_, key)) = guards::unexplained_leaver(epoch.config(), next.config(), explained) {
-        return Err(invalid(format!(
-            "{key} leaves in a freeze: revoke it, or say that this is routine"
-        )));
-    }
+    epoch.check_leavers(&next).map_err(invalid)?;
     match next.still_reported(epoch).filter(|_| next.must_settle(epoch)) {
         Some(it) => {
             Err(invalid(format!("{} is reported, so a pardon must name it or revoke it", it.key)))

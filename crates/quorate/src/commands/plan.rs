@@ -85,7 +85,7 @@ impl Args {
     ) -> Result<Option<Step>> {
         let wanted = |live: &Config| {
             let listed = layout.config(people, &edits::keys_beside(&self.list), live.frozen)?;
-            next_config(live, Some(listed), &self.incident.changes(), self.incident.routine)
+            next_config(live, Some(listed), &self.incident.changes())
         };
         let signing = if self.out.is_some() { Signing::ByFile } else { Signing::Now };
         let warn = async |live: &Epoch, next: &Epoch| {

@@ -101,13 +101,12 @@ fn a_vote_that_was_never_sent_clears_no_saved_approval() {
 }
 
 #[test]
-fn a_key_that_leaves_with_or_during_a_freeze_is_neither_revoked_nor_spared_by_a_guess() {
+fn a_key_that_leaves_with_or_during_a_freeze_must_be_revoked_and_is_not_by_a_guess() {
     for (before, edits) in [("--drill", "--freeze"), ("--freeze", ""), ("--freeze", "--unfreeze")] {
         let desk = treasury(ONE_NODE);
         rotate(&desk, before);
         let remove = format!("quorate rotation propose treasury {edits} --remove carol -y");
-        desk.exits(2, &remove, "say whether it was stolen");
-        assert!(!desk.ok(&format!("{remove} --routine")).contains("revoke"));
+        desk.exits(2, &remove, "If it was stolen, revoke it");
         desk.exits(0, &format!("{remove} --revoke carol.pub"), "revoke carol's key");
     }
 }
@@ -270,9 +269,10 @@ fn a_thaw_is_refused_if_a_revocation_could_not_drop_its_key() {
 
 #[test]
 fn a_thaw_is_refused_if_the_stolen_key_is_the_only_voter() {
-    for before in ["--drill", "--freeze --routine"] {
+    for before in ["--drill", "--freeze"] {
         let desk = treasury(ONE_NODE);
-        rotate(&desk, &format!("--remove bob --remove carol --threshold 1 {before}"));
+        rotate(&desk, "--remove bob --remove carol --threshold 1");
+        desk.json(&format!("quorate rotation propose treasury {before} --approve -k alice.key"));
         desk.exits(0, "quorate key revoke alice.pub --freeze --yes", "CANNOT drop this key");
         desk.exits(3, THAW, "alice's key is reported");
         desk.json("quorate key replace alice.pub dana.pub --revoke -k alice.key -k dana.key");

@@ -135,9 +135,9 @@ fn one_plan_thaws_every_vault_but_only_if_it_settles_the_theft() {
     desk.ok("quorate key revoke c.pub --freeze --out reports.json");
     sign(&desk, "reports.json", "a b d");
     desk.ok("quorate submit reports.json");
+    desk.exits(3, "quorate plan list.toml --unfreeze", "reports that stand");
     write_list(&desk, "heir", |list| list);
-    desk.exits(2, "quorate plan list.toml --unfreeze", "say whether it was stolen");
-    desk.exits(3, "quorate plan list.toml --unfreeze --routine", "reports that stand");
+    desk.exits(2, "quorate plan list.toml --unfreeze", "If it was stolen, revoke it");
     desk.exits(
         0,
         "quorate plan list.toml --unfreeze --revoke c.pub --out thaw.json",

@@ -104,7 +104,7 @@ fn the_keys_own_takeover_is_named_until_it_is_stopped_though_it_drops_the_key() 
 fn a_members_own_proposal_is_opposed_and_its_own_revocation_is_not() {
     let desk = desk();
     desk.json(&format!("quorate rotation propose vault --freeze --approve {ALL}"));
-    let propose = "quorate rotation propose vault --remove carol --routine --add dana.pub -p carol";
+    let propose = "quorate rotation propose vault --add dana.pub -p carol";
     let own = desk.id(propose);
     let shown = desk.run("quorate key revoke carol.pub -p carol --out revoke.json").1;
     assert!(shown.contains(&format!("proposal {}  veto", &own[..12])), "{shown}");

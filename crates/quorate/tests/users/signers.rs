@@ -136,7 +136,7 @@ fn the_signer_waits_out_a_freeze() {
     };
     rotate("--freeze");
     desk.exits(9, &format!("echo n | quorate decision approve treasury {id}"), "FROZEN");
-    desk.exits(9, "echo n | quorate key replace carol.pub dana.pub --routine", "FROZEN");
+    desk.exits(9, "echo n | quorate key replace carol.pub dana.pub --revoke", "FROZEN");
     let mut signer = Running::start(&desk, "quorate signer -p bob --json -- echo approve");
     assert_eq!(signer.next()["action"], "abstain");
     rotate("--unfreeze");

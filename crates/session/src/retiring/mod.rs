@@ -53,8 +53,6 @@ pub struct Question {
 pub struct Options {
     /// Also reject the open decisions that the key opened.
     pub reject_opened: bool,
-    /// The key is known not to be stolen, so it may leave a frozen committee unrevoked.
-    pub is_routine: bool,
     /// Also mark it in these committees, where it has no seat.
     pub also_in: Vec<Name>,
     /// How long new proposals stay open.

@@ -112,8 +112,8 @@ impl Planner<'_> {
         if goal.revoke && self.any_of_ours(|key| live.holds(key)) {
             plan.report = Some(Signable::new(live.clone(), Act::Report { stolen: goal.old }));
         }
-        if config.frozen && !goal.revoke && !self.options.is_routine {
-            let why = "it is frozen, so say whether the key was stolen: pass --revoke or --routine";
+        if config.frozen && !goal.revoke {
+            let why = "it is frozen: pass --revoke if the key was stolen, and otherwise replace it after the thaw";
             plan.obstacle = Some(usage(why));
             return plan;
         }

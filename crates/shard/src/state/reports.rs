@@ -271,6 +271,7 @@ impl ShardState {
     }
 
     /// Refuses a thaw or a pardon that leaves a report standing, even one that it implies itself.
+    /// From level 8, it also refuses to let a key leave in a freeze without being revoked.
     pub(super) fn check_not_barred(
         &self,
         proposal: &Proposal,
@@ -313,6 +314,9 @@ impl ShardState {
                     rotated after `finish-upgrade`; `rotation propose --drill` will do";
                 return Err(Refusal::limit("pardoned_keys", MAX_PARDONED as u64, whose));
             }
+        }
+        if self.saved.has_v8_entry && !planted!("key-leaves-in-a-freeze") {
+            live.check_leavers(next).map_err(Refusal::invalid)?;
         }
         proposal.check_carried(live).map_err(Refusal::invalid)
     }

@@ -120,7 +120,9 @@ fn a_key_that_no_report_names_is_held_until_it_is_pardoned_or_at_level_7_until_t
         assert_eq!(story.after_waiting_out(last), Some(Unfinished));
         assert_eq!(story.after_a_salvage(), Some(Unfinished));
         let read = Request::Reports { committee: story.script.name };
-        let Ok(Reply::Reports(reports)) = story.script.insist(0, read) else { panic!("no reports") };
+        let Ok(Reply::Reports(reports)) = story.script.insist(0, read) else {
+            panic!("no reports")
+        };
         assert_eq!(Vec::from_iter(reports.keys.iter().map(|it| it.key)), [last_subject]);
         let last = story.prepare_pardon(last_subject);
         assert_eq!(story.after_waiting_out(last), None);
@@ -138,11 +140,16 @@ fn past_a_thousand_held_keys_the_loss_stands_for_the_rest() {
         assert_eq!(story.after_a_salvage(), Some(Unfinished));
     }
     let nonce = Nonce(story.nonces.to_be_bytes());
-    let pardon = Pardon::after(&story.script.epoch, keys[..MAX_PARDONED].iter().map(|it| (*it).into()), nonce);
+    let pardon = Pardon::after(
+        &story.script.epoch,
+        keys[..MAX_PARDONED].iter().map(|it| (*it).into()),
+        nonce,
+    );
     let last = story.prepare_edit(0, |it| it.pardon = pardon);
     assert_eq!(story.after_waiting_out(last), Some(Unfinished));
     assert_eq!(story.after_a_salvage(), Some(Unfinished));
-    let pardon = Pardon::after(&story.script.epoch, [Suspect::LOST, keys[MAX_REVOKED].into()], Nonce::ZERO);
+    let pardon =
+        Pardon::after(&story.script.epoch, [Suspect::LOST, keys[MAX_REVOKED].into()], Nonce::ZERO);
     let last = story.prepare_edit(0, |it| it.pardon = pardon);
     assert_eq!(story.after_waiting_out(last), None);
 }

@@ -65,21 +65,32 @@ impl Run {
     fn new(seed: u64, level: fleet::Level) -> Self {
         let mut story = Story::of(Scenario { first_level: level, ..Scenario::calm(9, 3, 1) });
         let all = Vec::from_iter(1..ACCUSED.end);
-        let member = |who: &usize| Member { weight: if *who <= 2 { 7 } else { 1 }, ..operator(*who).1 };
+        let member =
+            |who: &usize| Member { weight: if *who <= 2 { 7 } else { 1 }, ..operator(*who).1 };
         let lock = Safeguards { rotation_delay_ms: DELAY_MS, veto_threshold: 7, recovery: None };
         let seated = Config::new(all.iter().map(member).collect(), 1);
         let next = Config { rotation_threshold: 14, safeguards: Some(lock), ..seated };
         let last = story.prepare(0, next, &all);
         story.script.execute(0, last);
-        let (rng, told) = (SeedableRng::seed_from_u64(seed), format!("seed {seed} from level {level}:"));
-        Self { story, rng, model: Model::default(), level, copies: Vec::new(), backup: None, told, needless_holds: 0 }
+        let (rng, told) =
+            (SeedableRng::seed_from_u64(seed), format!("seed {seed} from level {level}:"));
+        Self {
+            story,
+            rng,
+            model: Model::default(),
+            level,
+            copies: Vec::new(),
+            backup: None,
+            told,
+            needless_holds: 0,
+        }
     }
 
     fn play(mut self, may_upgrade: bool) -> usize {
         use Step::*;
         let steps = [
-            Report, BackAlone, Revoke, Revoke, Remove, Pardon, Pardon, Pardon, Drill, PowerCut, Salvage, Salvage, CopyDisks,
-            RollBack, BackUp, Restore, Upgrade,
+            Report, BackAlone, Revoke, Revoke, Remove, Pardon, Pardon, Pardon, Drill, PowerCut,
+            Salvage, Salvage, CopyDisks, RollBack, BackUp, Restore, Upgrade,
         ];
         for _ in 0..STEPS {
             let step = steps[self.rng.random_range(0..steps.len())];
@@ -116,11 +127,14 @@ impl Run {
             (Step::Revoke, Some(key)) => self.revoke(key, without(key, true)),
             (Step::Remove, Some(key)) => {
                 self.rotate(without(key, false));
-                self.model.held.extend(Some(key).filter(|it| live.holds(it) && self.model.reported.contains(it)));
+                self.model.held.extend(
+                    Some(key).filter(|it| live.holds(it) && self.model.reported.contains(it)),
+                );
             }
             (Step::Pardon, _) => {
                 let pardons_loss = all.is_empty() || self.rng.random_bool(0.6);
-                let keys = all.into_iter().map(Suspect::Key).chain(pardons_loss.then_some(Suspect::LOST));
+                let keys =
+                    all.into_iter().map(Suspect::Key).chain(pardons_loss.then_some(Suspect::LOST));
                 let pardon = Pardon::after(&live, keys, Nonce(self.story.nonces.to_be_bytes()));
                 self.rotate(Config { pardon, ..live.config().clone() });
                 let Model { is_lost, is_guessed, .. } = self.model;
@@ -161,11 +175,15 @@ impl Run {
         let (shard, all) = (script.replicas(0), Vec::from_iter(0..9));
         match fault {
             Step::CopyDisks => {
-                self.copies = shard.iter().map(|it| (*it, script.world.machine(*it).disk.snapshot())).collect();
+                self.copies = shard
+                    .iter()
+                    .map(|it| (*it, script.world.machine(*it).disk.snapshot()))
+                    .collect();
                 return;
             }
             Step::BackUp => {
-                self.backup = Some((Backup::take(&mut script.world, 0).unwrap(), self.model.clone()));
+                self.backup =
+                    Some((Backup::take(&mut script.world, 0).unwrap(), self.model.clone()));
                 return;
             }
             Step::PowerCut => script.cut_power(&all),
@@ -175,7 +193,9 @@ impl Run {
             }
             Step::RollBack => {
                 script.cut_power(&shard);
-                self.copies.iter().for_each(|(node, it)| script.world.machine(*node).disk.restore(it));
+                self.copies
+                    .iter()
+                    .for_each(|(node, it)| script.world.machine(*node).disk.restore(it));
             }
             _ => return self.restore(),
         }
@@ -251,7 +271,11 @@ impl Run {
             script.cut_power(&shard);
             let witnessed = script.view(script.others(&shard)[0]).revocation;
             let may_not_know = self.level < 8 && witnessed == Some(Unknown);
-            assert!(witnessed == shown || may_not_know, "{}: the witnesses say {witnessed:?}", self.told);
+            assert!(
+                witnessed == shown || may_not_know,
+                "{}: the witnesses say {witnessed:?}",
+                self.told
+            );
             script.start(&shard);
             script.world.sleep(5000);
         }

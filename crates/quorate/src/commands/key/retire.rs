@@ -31,11 +31,6 @@ pub struct Replace {
     /// The old key is stolen: also do all that `key revoke` does
     #[arg(long)]
     revoke: bool,
-    /// The old key was not stolen. A frozen committee needs this or --revoke
-    // It lets an honest member leave during a freeze. It is off because the thaw then pays what that key
-    // approved. Turn it on only if you know that it was not stolen. See `journal/clients/stopping-a-key.md`.
-    #[arg(long, conflicts_with = "revoke")]
-    routine: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -81,10 +76,10 @@ struct Common {
 }
 
 pub async fn replace(session: &Session, args: Replace) -> Result<()> {
-    let Replace { old, new, revoke, routine, common } = args;
+    let Replace { old, new, revoke, common } = args;
 
     let goal = Retirement { old, heir: Some(new), revoke, freeze: false };
-    run(session, goal, Options { is_routine: routine, ..Options::default() }, &common).await
+    run(session, goal, Options::default(), &common).await
 }
 
 pub async fn revoke(session: &Session, args: Revoke) -> Result<()> {

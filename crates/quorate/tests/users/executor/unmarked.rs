@@ -100,14 +100,15 @@ fn nor_after_a_restart_has_cancelled_it() {
 
 #[test]
 fn every_payer_holds_the_approvals_of_a_key_that_left_in_a_freeze() {
-    let desk = treasury(ONE_NODE);
+    let desk = super::level_7::treasury();
     let id = desk.approve("treasury", "loot", "carol bob");
     let honest = desk.approve("treasury", "rent", "alice bob");
     desk.json(&format!("quorate decision certificate treasury {id} --out loot.json"));
-    for (epoch, change) in (1..).zip(["--freeze", "--remove carol --routine", "--unfreeze"]) {
-        desk.json(&format!("quorate committee history treasury --out chain{epoch}.json"));
-        desk.rotate(change);
-    }
+    desk.json("quorate committee history treasury --out chain1.json");
+    desk.rotate("--freeze");
+    desk.json("quorate committee history treasury --out chain2.json");
+    desk.remove_in_a_freeze("carol", "net");
+    desk.rotate("--unfreeze");
     desk.json(&format!("quorate decision certificate treasury {honest} --out rent.json"));
     for old in ["chain1.json", "chain2.json"] {
         desk.exits(HELD, &format!("quorate verify --approved {old} loot.json"), "left in a freeze");
@@ -121,18 +122,17 @@ fn every_payer_holds_the_approvals_of_a_key_that_left_in_a_freeze() {
 }
 
 #[test]
-#[should_panic(expected = "open bug T1: ")]
-fn so_it_does_in_a_committee_that_has_revoked_another_key() {
-    let desk = treasury(ONE_NODE);
+fn so_it_does_in_a_committee_that_has_revoked_another_key_and_after_the_upgrade() {
+    let desk = super::level_7::treasury();
     desk.rotate("--add dana.pub -k dana.key -k carol.key");
     desk.rotate("--revoke dana.pub -k carol.key");
     let id = desk.approve("treasury", "loot", "carol bob");
-    for change in ["--freeze -k carol.key", "--remove carol --routine -k carol.key", "--unfreeze"] {
-        desk.rotate(change);
-    }
-    let (code, said) = desk.run(&format!("quorate decision wait treasury {id}"));
-    assert!(code != 0, "open bug T1: the leaver's approval is clear");
-    assert_eq!(code, HELD, "{said}");
+    desk.rotate("--freeze -k carol.key");
+    desk.remove_in_a_freeze("carol", "net");
+    desk.rotate("--unfreeze");
+    desk.json("quorate fleet finish-upgrade -k net/fleet/operator.key");
+    desk.expect_hold(&id, Some(HoldCause::LeftInFreeze));
+    assert_eq!(desk.execute(HELD, "", "retired in an incident"), NOTHING);
 }
 
 #[test]

@@ -1,0 +1,55 @@
+//! Fleets at level 7, where a key can still leave in a freeze without being revoked.
+
+use crate::desk::{Desk, ONE_NODE};
+use quorate_client::{Changes, Client, ClusterFile};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Approved, Proposal, checked};
+
+/// The usual treasury, on one node that has yet to finish its upgrade.
+pub fn treasury() -> Desk {
+    let desk = Desk::new();
+    desk.ok(&format!("quorate cluster init --dir net {ONE_NODE}"));
+    desk.start_at_level_7("net");
+    for who in ["alice", "bob", "carol", "dana"] {
+        desk.ok(&format!("quorate key generate {who}.key"));
+        desk.ok(&format!("quorate profile add {who} --cluster net/cluster.toml --key {who}.key"));
+    }
+    let (members, keys) = ("alice.pub bob.pub carol.pub", "-k alice.key -k bob.key -k carol.key");
+    desk.json(&format!("quorate committee found treasury {members} --threshold 2 {keys}"));
+    desk
+}
+
+impl Desk {
+    /// Starts a fleet of one node that has just been founded or restored, as if release 0.9.0 had done that.
+    pub(super) fn start_at_level_7(&self, dir: &str) {
+        let path = format!("{dir}/nodes/0/node.peers.json");
+        let mut peers: serde_json::Value = checked::open(&self.read(&path)).unwrap().value;
+        peers["data_format"] = 7.into();
+        self.write(&path, checked::seal(&peers));
+        self.ok(&format!("quorate cluster up --dir {dir}"));
+    }
+
+    /// Has Alice and Bob remove a member in an epoch that is frozen, as only an earlier client would.
+    pub(super) fn remove_in_a_freeze(&self, who: &str, dir: &str) {
+        let keys = ["alice.key", "bob.key"]
+            .map(|it| quorate_keys::read_secret_key(self.path(it), || unreachable!()).unwrap());
+        let changes = Changes {
+            remove: vec![who.parse().unwrap()],
+            frozen: Some(true),
+            ..Changes::default()
+        };
+        let enact = async {
+            let file = ClusterFile::load(self.path(&format!("{dir}/cluster.toml")))?;
+            let client = Client::new(&file, Default::default())?;
+            let view = client.committee("treasury".parse()?).await?;
+            let next = view.epoch.successor(changes.apply(view.epoch.config())?)?.into();
+            let terms = quorate_client::terms(&view, 60_000);
+            let proposal = Proposal { next, proposer: keys[0].public_key(), terms }.sign(&keys[0]);
+            anyhow::Ok(client.enact(Approved::by(proposal, &keys)).await?.outcome)
+        };
+        assert_eq!(
+            tokio::runtime::Runtime::new().unwrap().block_on(enact).unwrap(),
+            Outcome::Executed
+        );
+    }
+}
