@@ -1,10 +1,13 @@
-//! What a committee's reports alone tell of the revocations that it has approved.
+//! What can still be told of the revocations that a committee approved before holds were recorded.
 //!
-//! An upgrade and a salvage find only those reports. To hold for each would let one key stop a committee
-//! that can no longer rotate, since only a rotation ends a hold.
+//! The upgrade to level 7, and a salvage at that level, find only the reports. To hold for each would let one
+//! key stop a committee that can no longer rotate, since only a rotation ends a hold. So they guess, and may
+//! miss a revocation that the committee's history still shows. Level 8 has a [record](crate::ledger::Hold) instead.
 
+use crate::reply::{Outcome, ProposalView};
 use crate::{
-    Epoch, IMPLYING_APPROVERS, MAX_REPORTS, MAX_REPORTS_OF_STRANGERS, ReportedKey, Suspect, Weight,
+    Epoch, IMPLYING_APPROVERS, MAX_REPORTS, MAX_REPORTS_OF_STRANGERS, Pardon, Proposal,
+    ReportedKey, Suspect, Weight,
 };
 use quorate_crypto::PublicKey;
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,5 +68,25 @@ impl Epoch {
         backers.len() >= IMPLYING_APPROVERS
             || weight >= self.config().rotation_threshold
             || self.config().recovery().is_some_and(|it| guardians as Weight >= it.threshold)
+    }
+}
+
+impl ProposalView {
+    /// Whether the old quorum approved it, and it had to wait, and it then ended without executing.
+    pub fn has_waited_in_vain(&self) -> bool {
+        self.lock.is_some()
+            && self.tally.old_weight >= self.tally.old_needed
+            && !matches!(self.outcome, Outcome::Open | Outcome::Executed)
+    }
+}
+
+impl Proposal {
+    /// The keys that it would have revoked, and that its committee has neither revoked nor pardoned since.
+    /// `pardons` must be all that the committee has given.
+    pub fn unsettled_revocations(&self, live: &Epoch, pardons: &[Pardon]) -> Vec<PublicKey> {
+        let later = pardons.iter().filter(|it| it.epoch >= self.next.number());
+        let is_pardoned = |key| later.clone().flat_map(|it| &it.keys).any(|it| it.is(key));
+        let revoked = self.next.config().revoked.iter();
+        revoked.filter(|key| !live.has_revoked(key) && !is_pardoned(key)).copied().collect()
     }
 }

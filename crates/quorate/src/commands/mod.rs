@@ -15,6 +15,7 @@ pub mod profile;
 mod prove;
 pub mod rotation;
 pub mod signer;
+mod unfinished;
 pub mod verify;
 pub mod watch;
 

@@ -53,6 +53,12 @@ pub enum Command {
         #[arg(value_parser = edits::name)]
         committee: Option<Name>,
     },
+    /// Search the history for revocations that a quorum approved, and that never executed
+    Unfinished {
+        /// [default: every committee]
+        #[arg(value_parser = edits::name)]
+        committee: Option<Name>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -96,6 +102,7 @@ pub struct Veto {
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
     match command {
+        Command::Unfinished { committee } => super::unfinished::run(session, committee).await,
         Command::Propose(args) => propose(session, &args).await,
         Command::Show(target) => {
             let (view, parent) = fetch(session, &target).await?;

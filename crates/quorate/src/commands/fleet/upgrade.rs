@@ -4,10 +4,11 @@ use super::{How, give};
 use crate::describe::numbered;
 use crate::session::Session;
 use anyhow::Result;
-use quorate_client::words::list;
+use quorate_client::words::{count, list};
 use quorate_cluster::{Health, Upgrade};
 use quorate_protocol::fleet::Order;
-use quorate_protocol::{Epoch, Name, Suspect};
+use quorate_protocol::reply::{CommitteeView, Revocation};
+use quorate_protocol::{Epoch, Name};
 use quorate_session::Task;
 use std::{fmt::Display, sync::Arc};
 
@@ -27,7 +28,10 @@ pub async fn finish(session: &Session, how: &How) -> Result<()> {
     }
 }
 
-/// Names the committees whose payments level 7 will hold, while a pardon can still spare them that.
+/// Names the committees whose payments level 8 will hold, while a pardon can still spare them that.
+///
+/// It records each hold that stands. It adds one for each committee of a restored fleet that has never
+/// given a pardon, since a thief may have founded that committee again below level 7.
 async fn warning_of_holds(session: &Session) -> Result<String> {
     let (client, cluster) = (session.client()?, session.cluster()?);
     let unchecked = |why: &dyn Display| {
@@ -40,30 +44,40 @@ async fn warning_of_holds(session: &Session) -> Result<String> {
         Err(why) => return Ok(unchecked(&why)),
     };
     let epochs = Vec::from_iter(found.epochs.iter().filter(|it| it.committee() != Name::fleet()));
-    let read = |epoch: &&Arc<Epoch>| client.reports(epoch.committee());
-    let reports = session.each(Task::CheckingCommittees, &epochs, read).await;
-    let reported = reports.iter().flatten().filter(|it| it.epoch.may_have_been_revoking(&it.keys));
-    let is_restored = cluster.restore.or(cluster.orders_for).is_some();
-    let may_owe_pardon = |epoch: &Epoch| {
-        is_restored
-            && epoch.config().pardon.as_ref().is_none_or(|it| !it.keys.contains(&Suspect::LOST))
+    let read = |epoch: &&Arc<Epoch>| client.committee(epoch.committee());
+    let views = session.each(Task::CheckingCommittees, &epochs, read).await;
+    let names = |is_meant: &dyn Fn(&CommitteeView) -> bool| {
+        Vec::from_iter(
+            views.iter().flatten().filter(|it| is_meant(it)).map(|it| it.epoch.committee()),
+        )
     };
-    let warn = |names: Vec<Name>, until: &str| match names.is_empty() {
+    let will_be_held = |it: &CommitteeView| {
+        cluster.was_restored()
+            && it.epoch.config().pardon.is_none()
+            && it.revocation != Some(Revocation::Lost)
+    };
+    let line = |names: Vec<Name>, words: &str| match names.is_empty() {
         true => String::new(),
-        false => format!(
-            "WARNING: this HOLDS THE APPROVALS of each of these, {until}: {}\n",
-            list(names)
-        ),
+        false => format!("WARNING: {words}: {}\n", list(names)),
     };
-    let mut text = warn(
-        reported.map(|it| it.epoch.committee()).collect(),
-        "until it has revoked or pardoned the keys that are reported there",
+    let mut text = line(
+        names(&will_be_held),
+        "this HOLDS THE APPROVALS of each of these, until it has rotated with `--pardon lost`",
     );
-    text += &warn(
-        epochs.iter().filter(|it| may_owe_pardon(it)).map(|it| it.committee()).collect(),
-        "unless it has rotated with `--pardon lost` since the restore, or was founded after it",
+    text += &line(
+        names(&|it| matches!(it.revocation, Some(Revocation::Unfinished | Revocation::Lost))),
+        "these are held already, and stay so until they revoke or pardon what `committee show` names",
     );
-    if let Some(why) = reports.iter().find_map(|it| it.as_ref().err()) {
+    text += &line(
+        names(&|it| it.revocation == Some(Revocation::Unknown)),
+        "these may be held already, but their shards did not answer",
+    );
+    text += &format!(
+        "This review covers the {} that your credential may read. `quorate rotation unfinished` \
+         finds revocations from before level 7, for which nothing may be held.\n",
+        count(epochs.len(), "committee")
+    );
+    if let Some(why) = views.iter().find_map(|it| it.as_ref().err()) {
         text += &unchecked(why);
     } else if !found.unreachable.is_empty() {
         text += &unchecked(&format!("no answer from {}", numbered("shard", &found.unreachable)));

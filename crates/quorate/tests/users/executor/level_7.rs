@@ -1,5 +1,6 @@
 //! Fleets at level 7, where a key can still leave in a freeze without being revoked.
 
+use crate::backup::{RESTORED, Stopper, close_proving};
 use crate::desk::{Desk, ONE_NODE};
 use quorate_client::{Changes, Client, ClusterFile};
 use quorate_protocol::reply::Outcome;
@@ -52,4 +53,26 @@ impl Desk {
             Outcome::Executed
         );
     }
+}
+
+#[test]
+fn the_last_order_of_an_upgrade_names_the_committees_that_are_held_and_they_stay_so() {
+    let desk = treasury();
+    desk.json("quorate committee found spared alice.pub --threshold 1");
+    desk.json("quorate fleet backup --out backup");
+    desk.ok(
+        "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
+    );
+    let _stopper = Stopper(&desk, "restored");
+    desk.start_at_level_7("restored");
+    close_proving(&desk, "restored");
+    desk.json(&format!("quorate rotation propose spared --pardon lost --approve {RESTORED}"));
+    let finish = format!("quorate fleet finish-upgrade -k net/fleet/operator.key {RESTORED}");
+    let said = desk.exits(9, &format!("echo n | {finish}"), "`committee show` names: treasury\n");
+    assert!(said.contains("the 2 committees") && !said.contains("spared"), "{said}");
+    desk.json(&finish);
+    desk.ok("timeout 120 sh -c 'until grep -q quorate/8 restored/nodes/0/data/owner; do sleep 0.1; done'");
+    let hold =
+        |name| desk.json(&format!("quorate committee show {name} {RESTORED}"))["revocation"].take();
+    assert_eq!([hold("treasury"), hold("spared")], ["lost".into(), serde_json::Value::Null]);
 }

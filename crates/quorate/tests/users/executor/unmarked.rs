@@ -59,7 +59,11 @@ fn a_thief_is_not_paid_while_the_recovery_that_revokes_his_keys_waits() {
         NOTHING,
         "the thief's veto pays him"
     );
+    let listed = desk.json("quorate rotation unfinished")["unfinished"].take();
+    assert_eq!((&listed[0]["proposal"], &listed[0]["is_held"]), (&recovery.into(), &true.into()));
     desk.rotate("--pardon carol.pub");
+    desk.rotate("--pardon dana.pub");
+    desk.exits(0, "quorate rotation unfinished treasury", "no unfinished revocation");
     desk.expect_hold(&id, None);
     assert_eq!(desk.execute(0, "", ""), ["loot"]);
 }
