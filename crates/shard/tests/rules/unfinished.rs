@@ -148,15 +148,41 @@ fn guarded_by_three() -> Shard {
 }
 
 /// Past the bounds. In one execution a thief has `a` and `b`, and the guardian is honest. In the other a thief
-/// has the guardian's key, and `a` and `b` are honest. Every request is the same, and the second must end the hold.
+/// has the guardian's key, and `a` and `b` are honest. The recovery and the pardon are the same, and the second must end the hold.
 #[test]
 fn a_quorums_pardon_ends_a_hold_whether_a_thief_or_the_members_have_signed_it() {
-    let play = |_stolen_keys: &str| {
+    let play = |payload: &'static str| {
         let mut shard = with_a_recovery_to(revoking("ab", config("cde", 2)));
+        let open = Open { payload: Payload(payload.into()), ..shard.opening('a').body };
+        let decision = shard.submit_open(&open.sign(crate::shard::key('a'))).unwrap();
+        shard.approve(&decision, "ab");
+        assert_eq!(shard.tally(&decision).clearance, Some(Clearance::Frozen));
         pardon_all_that_is_listed(&mut shard, "ab");
-        (revocation(&mut shard), shard.state.ledger().head())
+        (shard.tally(&decision).clearance, shard.state.ledger().head())
     };
-    let (by_the_thief, by_the_members) = (play("ab"), play("g"));
-    assert_eq!(by_the_members.0, None, "a stolen guardian's key stops the payments for good");
+    let (by_the_thief, by_the_members) = (play("loot"), play("rent"));
+    assert_eq!(by_the_members.0, Some(Clearance::Clear), "a guardian's thief stops payments for good");
     assert_eq!(by_the_thief, by_the_members);
+}
+
+#[test]
+fn from_level_8_no_member_loses_a_power_in_a_freeze_unless_that_key_is_revoked() {
+    let changed = |edit: fn(&mut Member)| {
+        let mut next = config("abc", 2);
+        edit(&mut next.members[2]);
+        Config::new(next.members, 2)
+    };
+    let demotions = [config("ab", 2), changed(|it| it.weight = 0), changed(|it| it.may_open = false)];
+    for (was_frozen, is_frozen) in [(false, true), (true, true), (true, false), (false, false)] {
+        for format in [7, 8] {
+            let first = Config { frozen: was_frozen, ..config("abc", 2) };
+            let mut shard = Shard::of_format(format, Limits::default(), first);
+            for next in demotions.clone() {
+                let refusal = shard.propose('a', Config { frozen: is_frozen, ..next }).err();
+                let is_refused = refusal.is_some_and(|it| it.to_string().contains("c would lose a seat"));
+                assert_eq!(is_refused, format == 8 && (was_frozen || is_frozen));
+            }
+            shard.rotate(Config { frozen: is_frozen, ..revoking("c", config("ab", 2)) });
+        }
+    }
 }
