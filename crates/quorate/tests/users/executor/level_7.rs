@@ -1,15 +1,17 @@
 //! Fleets at level 7, where a key can still leave in a freeze without being revoked.
 
 use crate::backup::{RESTORED, Stopper, close_proving};
-use crate::desk::{Desk, ONE_NODE};
+use crate::desk::Desk;
 use quorate_client::{Changes, Client, ClusterFile};
+use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Approved, Proposal, checked};
 
 /// The usual treasury, on one node that has yet to finish its upgrade.
 pub fn treasury() -> Desk {
     let desk = Desk::new();
-    desk.ok(&format!("quorate cluster init --dir net {ONE_NODE}"));
+    let options = LocalOptions { nodes: 1, replicas: 1, shards: Some(2), ..LocalOptions::default() };
+    LocalCluster::found(env!("CARGO_BIN_EXE_quorate").as_ref(), &desk.path("net"), &options).unwrap();
     desk.start_at_level_7("net");
     for who in ["alice", "bob", "carol", "dana"] {
         desk.ok(&format!("quorate key generate {who}.key"));
