@@ -166,7 +166,8 @@ class Surfaces:
         valid = self._access.named.get(call.credential, self._access.token)
         token = valid if call.token is None else call.token
         bearer = {"authorization": f"Bearer {token}"} if token else {}
-        return {"quorate-network": self._access.restore or self._access.network} | bearer
+        fleet = self._access.restore or self._access.network
+        return {"quorate-network": fleet, "quorate-understands": "holds"} | bearer
 
     async def _http(self, call: Call) -> None:
         if call.kind in WRITES:

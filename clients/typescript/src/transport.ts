@@ -77,6 +77,7 @@ export class Transport {
     this.#headers = {
       "content-type": "application/json",
       "quorate-network": cluster.restore ?? cluster.network,
+      "quorate-understands": "holds",
       ...(token && { authorization: `Bearer ${token}` }),
     };
     this.fleet = fleetOf(cluster);

@@ -152,6 +152,7 @@ impl From<Reply> for ReplyBody {
             Reply::HeldCertificate { certificate, clearance } => {
                 Self::HeldCertificate { certificate, clearance }
             }
+            reply @ Reply::InHold { .. } => Self::from(reply.usual()),
             Reply::Items(items) => Self::Items(items),
             Reply::Events(events) => Self::Events(events),
             Reply::Committees(page) => Self::Committees(page),

@@ -70,6 +70,30 @@ pub enum Reply {
     },
     Attestation(Box<crate::attestation::Attestation>),
     Listing(Box<crate::listing::ListedPage>),
+    /// From level 8, in place of an approval's certificate while a [`Revocation`] holds it. The node where the
+    /// request entered refuses a client that may not understand holds, and gives any other the [usual form](Self::usual).
+    InHold {
+        certificate: Box<Certificate>,
+        fenced_as: Option<Clearance>,
+    },
+}
+
+impl Reply {
+    /// The reply that gives a certificate, with its clearance if it is [fenced](Clearance::is_fenced).
+    pub fn of_certificate(certificate: Box<Certificate>, fenced_as: Option<Clearance>) -> Self {
+        match fenced_as {
+            Some(clearance) => Self::HeldCertificate { certificate, clearance },
+            None => Self::Certificate(certificate),
+        }
+    }
+
+    /// As a client that understands holds is given it.
+    pub fn usual(self) -> Self {
+        match self {
+            Self::InHold { certificate, fenced_as } => Self::of_certificate(certificate, fenced_as),
+            other => other,
+        }
+    }
 }
 
 /// How far a shard's log has come. A copy that has come as far holds all that was acknowledged by then.

@@ -77,7 +77,11 @@ async function getOnce(path, parameters, signal) {
   /** @type {unknown} */
   let body;
   try {
-    response = await fetch(url, { signal: AbortSignal.any([signal, timeout]), cache: "no-store" });
+    response = await fetch(url, {
+      signal: AbortSignal.any([signal, timeout]),
+      cache: "no-store",
+      headers: { "quorate-understands": "holds" },
+    });
     body = await response.json();
   } catch {
     const status = response?.ok === false ? ` (HTTP ${response.status})` : "";

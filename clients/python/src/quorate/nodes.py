@@ -15,6 +15,7 @@ HEADERS = {
     "Content-Type": "application/json",
     "Accept-Encoding": "identity",
     "User-Agent": "quorate-python",
+    "Quorate-Understands": "holds",
 }
 
 

@@ -297,7 +297,7 @@ oneofs! {
         Ordered { roster_version }
         Founding { generation_id }
         HeldCertificate { certificate, clearance },
-        not Notices, not Progress
+        not Notices, not Progress, not InHold
     }
     Notice in notice {
         Epoch, Decision, Proposal;

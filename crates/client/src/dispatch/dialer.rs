@@ -4,10 +4,10 @@ use crate::{ClusterFile, ConfigError, NodeEntry};
 use futures_util::stream;
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
-use quorate_api::NETWORK_HEADER;
 use quorate_api::pb::{
     InboxQuery, NoticeBatch, RequestBatch, ResponseBatch, quorate_client::QuorateClient,
 };
+use quorate_api::{NETWORK_HEADER, UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS};
 use quorate_protocol::NodeId;
 use rustls::{ClientConfig, pki_types::ServerName};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -167,6 +167,7 @@ impl Dialer {
 fn metadata(file: &ClusterFile) -> Result<MetadataMap, ConfigError> {
     let mut metadata = MetadataMap::new();
     metadata.insert(NETWORK_HEADER, file.fleet_id().to_string().parse().expect("hex is ASCII"));
+    metadata.insert(UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS.parse().expect("it is ASCII"));
     if let Some(token) = file.read_token()? {
         let header = format!("Bearer {token}").parse().map_err(|_| ConfigError::Token)?;
         metadata.insert("authorization", header);

@@ -6,6 +6,7 @@ use super::framing::{self, Messages};
 use crate::intake::Intake;
 use crate::meter::Meter;
 use crate::responder::{Letter, Session};
+use crate::unaware::Awareness;
 use crate::{credential::Grant, room::Room};
 use axum::body::Body;
 use bytes::Bytes;
@@ -36,6 +37,7 @@ pub(super) struct Exchange {
     /// `None` once the client has finished sending.
     requests: Option<Messages>,
     is_probed: bool,
+    awareness: Awareness,
     unanswered: usize,
     /// Holds the stream's place, until another credential needs it.
     evicted: BoxFuture<'static, ()>,
@@ -51,6 +53,7 @@ impl Exchange {
         streams: &Arc<Room>,
         grant: Arc<Grant>,
         meter: Arc<Meter>,
+        awareness: Awareness,
         body: Body,
     ) -> Result<Self, Status> {
         let evicted = streams.take_for(&grant.account, 1).ok_or_else(too_many_streams)?;
@@ -61,6 +64,7 @@ impl Exchange {
             requests: Some(Messages::new(body, &meter)),
             meter,
             is_probed: false,
+            awareness,
             unanswered: 0,
             evicted: evicted.boxed(),
         })
@@ -95,7 +99,8 @@ impl Exchange {
         Ok(has_more)
     }
 
-    fn encode(&mut self, letters: VecDeque<Letter>) -> Bytes {
+    fn encode(&mut self, mut letters: VecDeque<Letter>) -> Bytes {
+        letters.iter_mut().for_each(|letter| self.awareness.filter(&mut letter.response.answer));
         let mut batch = Responses::new(self.intake.pressure.crowding_percent(), letters.len());
         letters.iter().for_each(|letter| batch.push(letter.tag, &letter.response));
         self.unanswered -= letters.len();

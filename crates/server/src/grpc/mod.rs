@@ -11,6 +11,7 @@ use crate::intake::Intake;
 use crate::meter::Meter;
 use crate::metrics::Gauges;
 use crate::room::Job;
+use crate::unaware::Awareness;
 use axum::{body::Body, extract::Request, response::Response};
 use bytes::Bytes;
 use exchange::Exchange;
@@ -69,12 +70,15 @@ impl Services {
         let grant = call.extensions().get::<Arc<Grant>>().cloned();
         let method =
             call.uri().path().strip_prefix("/").and_then(|it| it.strip_prefix(SERVICE_NAME));
+        let awareness = Awareness::of(call.headers());
         let served = match (method, grant) {
-            (Some("/Call"), Some(grant)) => self.call(&grant, { call }.into_body()).await,
+            (Some("/Call"), Some(grant)) => {
+                self.call(&grant, awareness, { call }.into_body()).await
+            }
             (Some("/Inbox"), Some(grant)) => self.inbox(&grant, { call }.into_body()).await,
             (Some("/Exchange"), Some(grant)) => {
                 let (intake, streams) = (self.intake.clone(), &self.gauges.streams);
-                Exchange::open(intake, streams, grant, meter, call.into_body())
+                Exchange::open(intake, streams, grant, meter, awareness, call.into_body())
                     .map(framing::respond)
             }
             _ => Ok(Box::pin(self.serve_standard(call, meter)).await),
@@ -101,10 +105,16 @@ impl Services {
         }
     }
 
-    async fn call(&self, grant: &Arc<Grant>, body: Body) -> Result<Response, Status> {
+    async fn call(
+        &self,
+        grant: &Arc<Grant>,
+        awareness: Awareness,
+        body: Body,
+    ) -> Result<Response, Status> {
         let (message, _share) = self.read(grant, body).await?;
         let decoded = body::parse(message, grant, decode_request).await.map_err(status)?;
-        let response = self.intake.call(grant, decoded).await;
+        let mut response = self.intake.call(grant, decoded).await;
+        awareness.filter(&mut response.answer);
         let wire: pb::Response = response.to_wire();
         let Err(failure) = response.answer else {
             let reply = framing::encode(&wire);

@@ -6,8 +6,10 @@ use super::streams::EVENT_STREAM;
 use super::{App, Caller, Shared, batch, json};
 use crate::credential::Grant;
 use crate::intake::Decoded;
+use crate::unaware::Awareness;
 use axum::extract::rejection::RawPathParamsRejection;
 use axum::extract::{self, Extension, RawPathParams, RawQuery, State};
+use axum::http::HeaderMap;
 use axum::http::{HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, routing};
@@ -51,13 +53,14 @@ impl Table {
         type Path = Result<RawPathParams, RawPathParamsRejection>;
         let handler = move |State(app): App,
                             Extension(grant): Caller,
+                            headers: HeaderMap,
                             path: Path,
                             RawQuery(query): RawQuery| {
             let parameters = path
                 .map_err(Refusal::invalid)
                 .and_then(|path| parse_parameters(&path, query.as_deref().unwrap_or_default()));
             let decoded = parameters.map(request);
-            async move { answer(&app, &grant, decoded).await }
+            async move { answer(&app, &grant, Awareness::of(&headers), decoded).await }
         };
         self.add::<R>(route, Input::Parameters(P::json_schema), routing::get(handler))
     }
@@ -71,7 +74,7 @@ impl Table {
         let handler = move |State(app): App, Extension(grant): Caller, call: extract::Request| async move {
             let (body, _share) = read(call, &app.gauges.body_bytes, &grant).await?;
             let decoded = parse(body, &grant, move |text| parse_json(text).map(request)).await?;
-            Ok::<_, Problem>(answer(&app, &grant, decoded).await)
+            Ok::<_, Problem>(answer(&app, &grant, Awareness::UNSAID, decoded).await)
         };
         self.add::<R>(
             route,
@@ -198,11 +201,19 @@ fn parameters(path: &str, structure: &Schema) -> Value {
     fields.map(parameter).collect()
 }
 
-async fn answer(app: &Shared, grant: &Arc<Grant>, request: Decoded) -> Response {
+async fn answer(
+    app: &Shared,
+    grant: &Arc<Grant>,
+    awareness: Awareness,
+    request: Decoded,
+) -> Response {
     let mut responses = app.intake.call_many(grant, vec![request]).await;
     let bytes = responses.unread();
-    let encoded =
-        grant.account.work_on(bytes, move || encode(responses.next().expect("there is one")));
+    let encoded = grant.account.work_on(bytes, move || {
+        let mut response = responses.next().expect("there is one");
+        awareness.filter(&mut response.answer);
+        encode(response)
+    });
     encoded.await.unwrap_or_else(|why| Problem::of(why).into_response())
 }
 

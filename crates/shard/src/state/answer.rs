@@ -232,6 +232,7 @@ impl ShardState {
             slot,
             live: self.live_in(slot).clone(),
             is_revoking: self.is_revoking(slot),
+            marks_holds: self.saved.has_v8_entry,
             clearance_position: self.clearance_position(slot),
             recall,
             cuts: self.saved.v7.abandoned.cuts.clone(),

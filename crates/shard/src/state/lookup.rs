@@ -171,6 +171,8 @@ pub struct Lookup {
     pub(super) slot: Slot,
     pub(super) live: Arc<Epoch>,
     pub(super) is_revoking: bool,
+    /// Whether every node knows [`Reply::InHold`].
+    pub(super) marks_holds: bool,
     pub(super) recall: Recall,
     pub(super) cuts: Cuts,
     pub(super) search: Search,
@@ -402,9 +404,10 @@ impl Lookup {
             let certificate = Box::new(decision.certificate(&captured, times, links.archive)?);
             let clearance =
                 certificate.clearance(&self.live).map(|it| it.held_if(self.is_revoking));
-            return Ok(match clearance.filter(|it| it.is_fenced(&self.live)) {
-                Some(clearance) => Reply::HeldCertificate { certificate, clearance },
-                None => Reply::Certificate(certificate),
+            let fenced_as = clearance.filter(|it| it.is_fenced(&self.live));
+            return Ok(match clearance.is_some() && self.is_revoking && self.marks_holds {
+                true => Reply::InHold { certificate, fenced_as },
+                false => Reply::of_certificate(certificate, fenced_as),
             });
         }
         Ok(about_decision(request, decision, &captured, self.present())?.expect("it has ended"))

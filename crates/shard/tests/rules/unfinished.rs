@@ -161,7 +161,11 @@ fn a_quorums_pardon_ends_a_hold_whether_a_thief_or_the_members_have_signed_it() 
         (shard.tally(&decision).clearance, shard.state.ledger().head())
     };
     let (by_the_thief, by_the_members) = (play("loot"), play("rent"));
-    assert_eq!(by_the_members.0, Some(Clearance::Clear), "a guardian's thief stops payments for good");
+    assert_eq!(
+        by_the_members.0,
+        Some(Clearance::Clear),
+        "a guardian's thief stops payments for good"
+    );
     assert_eq!(by_the_thief, by_the_members);
 }
 
@@ -172,14 +176,16 @@ fn from_level_8_no_member_loses_a_power_in_a_freeze_unless_that_key_is_revoked()
         edit(&mut next.members[2]);
         Config::new(next.members, 2)
     };
-    let demotions = [config("ab", 2), changed(|it| it.weight = 0), changed(|it| it.may_open = false)];
+    let demotions =
+        [config("ab", 2), changed(|it| it.weight = 0), changed(|it| it.may_open = false)];
     for (was_frozen, is_frozen) in [(false, true), (true, true), (true, false), (false, false)] {
         for format in [7, 8] {
             let first = Config { frozen: was_frozen, ..config("abc", 2) };
             let mut shard = Shard::of_format(format, Limits::default(), first);
             for next in demotions.clone() {
                 let refusal = shard.propose('a', Config { frozen: is_frozen, ..next }).err();
-                let is_refused = refusal.is_some_and(|it| it.to_string().contains("c would lose a seat"));
+                let is_refused =
+                    refusal.is_some_and(|it| it.to_string().contains("c would lose a seat"));
                 assert_eq!(is_refused, format == 8 && (was_frozen || is_frozen));
             }
             shard.rotate(Config { frozen: is_frozen, ..revoking("c", config("ab", 2)) });

@@ -10,8 +10,10 @@ use quorate_protocol::{Approved, Proposal, checked};
 /// The usual treasury, on one node that has yet to finish its upgrade.
 pub fn treasury() -> Desk {
     let desk = Desk::new();
-    let options = LocalOptions { nodes: 1, replicas: 1, shards: Some(2), ..LocalOptions::default() };
-    LocalCluster::found(env!("CARGO_BIN_EXE_quorate").as_ref(), &desk.path("net"), &options).unwrap();
+    let options =
+        LocalOptions { nodes: 1, replicas: 1, shards: Some(2), ..LocalOptions::default() };
+    LocalCluster::found(env!("CARGO_BIN_EXE_quorate").as_ref(), &desk.path("net"), &options)
+        .unwrap();
     desk.start_at_level_7("net");
     for who in ["alice", "bob", "carol", "dana"] {
         desk.ok(&format!("quorate key generate {who}.key"));

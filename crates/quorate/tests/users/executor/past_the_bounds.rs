@@ -14,7 +14,9 @@ fn approve_as_carols_thief(desk: &Desk, id: &str) -> Tally {
         let key = quorate_keys::read_secret_key(desk.path("carol.key"), || unreachable!())?;
         let id = id.parse()?;
         let epoch = client.certificate("treasury".parse()?, id).await?.epoch;
-        anyhow::Ok(client.vote(Vote::sign(Subject::Decision, &epoch, id, Choice::Approve, &key)).await?)
+        anyhow::Ok(
+            client.vote(Vote::sign(Subject::Decision, &epoch, id, Choice::Approve, &key)).await?,
+        )
     };
     tokio::runtime::Runtime::new().unwrap().block_on(vote).unwrap()
 }

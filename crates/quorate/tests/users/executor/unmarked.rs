@@ -69,6 +69,33 @@ fn a_thief_is_not_paid_while_the_recovery_that_revokes_his_keys_waits() {
 }
 
 #[test]
+fn a_client_that_does_not_say_that_it_understands_holds_gets_no_proof_during_one() {
+    let desk = treasury("--nodes 1 --shards 1");
+    let id = desk.approve("treasury", "loot", "carol bob");
+    let node = desk.cluster().node(0).unwrap().http.clone();
+    let get = |options: &str, path: &str| -> serde_json::Value {
+        desk.ok(&format!("curl -sS {options} '{node}/v1/{path}'")).parse().unwrap()
+    };
+    let certificate = format!("committees/treasury/decisions/{id}/certificate");
+    let proofs = |options: &str| {
+        let feed = get(options, "outcomes/0?proofs=true")["endings"][0]["proof"].take();
+        [feed.is_object(), get(options, &certificate)["receipt"].is_object()]
+    };
+    assert_eq!(proofs(""), [true, true]);
+
+    let recovery = desk.begin_recovery();
+    assert_eq!(proofs(""), [false, false]);
+    assert!(get("", &certificate).to_string().contains("quorate-understands: holds"));
+    assert_eq!(proofs("-H 'Quorate-Understands: more, holds'"), [true, true]);
+    // Past the bounds: a payer's last look at its committee is the read that a member makes before a veto.
+    assert_eq!(get("", "committees/treasury")["revocation"], "unfinished");
+    assert_eq!(get("", &format!("committees/treasury/proposals/{recovery}"))["outcome"], "open");
+
+    desk.rotate("--freeze --pardon carol.pub");
+    assert_eq!(proofs(""), [false, true], "every payer sees a freeze");
+}
+
+#[test]
 fn a_pin_tells_a_freeze_from_a_revoked_key() {
     let desk = treasury(ONE_NODE);
     let id = desk.approve("treasury", "loot", "carol bob");

@@ -146,6 +146,7 @@ impl ShardState {
             slot: Slot(0),
             live: self.fleet_genesis.clone(),
             is_revoking: false,
+            marks_holds: false,
             clearance_position: 0,
             recall: self.recall(),
             cuts: self.saved.v7.abandoned.cuts.clone(),

@@ -1,0 +1,51 @@
+//! What a client is given if it does not say that it understands holds.
+//!
+//! A payer from before 0.9.0 judges an approval by the live epoch alone, which shows no waiting revocation and
+//! no restore. It pays only on a proof, so it gets none while such a hold stands. Nothing else is kept from it,
+//! since its user must still be able to watch, veto and pardon. `journal/clients/old-payers.md` says why.
+
+use axum::http::{HeaderMap, header::USER_AGENT};
+use quorate_api::{UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS};
+use quorate_planted::planted;
+use quorate_protocol::{Answer, Clearance, Refusal, Reply};
+
+/// Whether a call's client has said that it understands holds.
+#[derive(Clone, Copy)]
+pub(crate) struct Awareness(bool);
+
+impl Awareness {
+    /// For a route whose answers hold no proof.
+    pub const UNSAID: Self = Self(false);
+
+    /// Release 0.9.0 understands them and has no such header, but its Rust client names its release.
+    pub fn of(headers: &HeaderMap) -> Self {
+        let said = headers.get_all(UNDERSTANDS_HEADER).iter().filter_map(|it| it.to_str().ok());
+        let is_said = said.flat_map(|it| it.split(',')).any(|it| it.trim() == UNDERSTANDS_HOLDS);
+        let is_0_9 =
+            headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"quorate/0.9."));
+        Self(is_said || is_0_9 || planted!("old-payer-gets-a-held-proof"))
+    }
+
+    /// Must be applied to each answer before it is sent.
+    #[inline]
+    pub fn filter(self, answer: &mut Answer) {
+        match answer {
+            Ok(reply @ Reply::InHold { .. }) if self.0 => *reply = reply.clone().usual(),
+            Ok(Reply::InHold { .. }) => {
+                let reason = format!(
+                    "this committee's approvals are held, and this client may not know that. Upgrade it to \
+                     0.10.0. A client of your own that checks clearances must send the header \
+                     `{UNDERSTANDS_HEADER}: {UNDERSTANDS_HOLDS}`"
+                );
+                *answer = Err(Refusal::OnHold { reason }.into());
+            }
+            // Its reader then asks for the certificate, and gets that if only a freeze holds it.
+            Ok(Reply::Outcomes(page)) if !self.0 => {
+                let all = page.endings.iter_mut().chain(&mut page.withheld);
+                all.filter(|it| it.tally.clearance == Some(Clearance::Frozen))
+                    .for_each(|it| it.proof = None);
+            }
+            _ => {}
+        }
+    }
+}
