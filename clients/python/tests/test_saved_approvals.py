@@ -17,15 +17,3 @@ def test_a_held_approval_verifies_only_as_a_record(
         verify_certificate(saved, chain, client.trust)
     assert held.value.clearance == clearance
     verify_certificate(saved, chain, client.trust, allow_held=True)
-
-
-def test_nor_does_one_by_a_key_that_left_in_a_freeze(client, committee, rotate, alice, bob, carol):
-    loot, rent = (approve(committee, b"pay", alice, it).wait(30) for it in (bob, carol))
-    rotate(frozen=True)
-    thawed = committee.epoch.config.changed(frozen=False, remove=["bob"])
-    committee.enact(committee.epoch.successor(thawed, routine=True), [alice, carol])
-    verified = verify_chain(committee.chain(), client.trust, genesis=committee.genesis)
-    verify_certificate(rent, verified, client.trust)
-    with pytest.raises(Held) as held:
-        verify_certificate(loot, verified, client.trust)
-    assert held.value.clearance == "revoked"

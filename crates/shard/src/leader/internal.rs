@@ -89,14 +89,14 @@ impl InternalCommands {
         commands.extend(self.wants_record(cx, shard, gate).then_some(Command::RecordOutcomes));
         let begins_hold = cx.is_restored && state.lacks_hold();
         commands.extend(begins_hold.then_some(Command::Hold { closed_by_ms: None }));
-        if cx.has_closed_proving && (begins_hold || state.awaits_closing()) {
-            commands.push(Command::CloseProving);
-        }
+        let closes = cx.has_closed_proving && (begins_hold || state.awaits_closing());
+        commands.extend(closes.then_some(Command::CloseProving));
         // A salvage forgets that proving is open, so the node's own word counts too.
-        let may_be_proving = begins_hold || cx.is_restored && !cx.has_closed_proving;
-        if cx.level.max(state.level()) >= since::RECORDED_HOLDS
-            && state.may_record_holds()
-            && !may_be_proving
+        let is_closed =
+            closes || !state.awaits_closing() && (!cx.is_restored || cx.has_closed_proving);
+        if is_closed
+            && !state.records_holds()
+            && cx.level.max(state.level()) >= since::RECORDED_HOLDS
         {
             commands.push(Command::RecordHolds);
         }

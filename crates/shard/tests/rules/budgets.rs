@@ -127,7 +127,7 @@ fn pass_the_seat_on(
     rotate: fn(&mut Shard, &str, Config) -> Result<Outcome, Refusal>,
 ) {
     for [by, next] in Vec::from_iter(TWENTY.chars().map(String::from)).array_windows() {
-        match rotate(shard, &format!("{by}{next}"), frozen(config(next, 1))) {
+        match rotate(shard, &format!("{by}{next}"), frozen(revoking(by, config(next, 1)))) {
             Ok(Outcome::Executed) => make_first_reports(shard, next),
             Err(Refusal::LimitReached { name, .. }) if name == "report_bytes" => break,
             other => panic!("{other:?}"),
@@ -166,10 +166,10 @@ fn a_committee_with_no_room_for_its_leavers_reports_can_remove_a_key_or_pardon_a
     let mut shard = Shard::with(Limits::default(), frozen(config("abmn", 2)));
     shard.state.set_room(Room { share_bytes: 16 << 10, ..Room::default() });
     "bmn".chars().for_each(|by| _ = report(&mut shard, &by.to_string(), 'z'));
-    shard.rotate(frozen(config("abcn", 2)));
-    let (replacement, _) = approved(&mut shard, "abcd", frozen(config("abcd", 2)));
+    shard.rotate(frozen(revoking("m", config("abcn", 2))));
+    let (replacement, _) = approved(&mut shard, "abcd", frozen(revoking("n", config("abcd", 2))));
     assert!(enact(&mut shard, &replacement).unwrap_err().to_string().contains("pardon"));
-    let (removal, _) = approved(&mut shard, "abc", frozen(config("abc", 2)));
+    let (removal, _) = approved(&mut shard, "abc", frozen(revoking("n", config("abc", 2))));
     assert_eq!(enact(&mut shard, &removal), Ok(Outcome::Executed));
     let (thaw, _) = approved(&mut shard, "abcd", revoking("z", config("abcd", 2)));
     assert_eq!(enact(&mut shard, &thaw), Ok(Outcome::Executed));
@@ -220,7 +220,10 @@ fn so_do_those_that_all_members_imply_of_each_other_and_none_is_refused() {
 
 /// Every seat proposes a removal, and approves as many others as it may.
 fn fill_places(shard: &mut Shard) {
-    let next = Config { frozen: shard.live().config().frozen, ..config(&TWENTY[1..], 19) };
+    let mut next = config(&TWENTY[1..], 19);
+    if shard.live().config().frozen {
+        next = frozen(revoking(&TWENTY[..1], next));
+    }
     let items = Vec::from_iter(TWENTY.chars().map(|by| shard.propose(by, next.clone()).unwrap()));
     for (seat, by) in TWENTY.chars().enumerate() {
         let others = items.iter().cycle().skip(seat).take(18);

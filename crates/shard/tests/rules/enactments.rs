@@ -44,11 +44,11 @@ fn a_thief_with_a_copy_of_a_needed_key_can_neither_reject_nor_withdraw_nor_crowd
 fn one_that_is_short_padded_forged_or_barred_leaves_nothing_behind() {
     let mut shard = Shard::with(Limits::default(), frozen(config("abc", 2)));
     for by in ["ad", "ab", "aad", "abdx"] {
-        let (flawed, item) = approved(&mut shard, by, config("abd", 2));
+        let (flawed, item) = approved(&mut shard, by, revoking("c", config("abd", 2)));
         assert!(matches!(enact(&mut shard, &flawed), Err(Refusal::Invalid { .. })), "{by}");
         assert!(is_unknown(&mut shard, item));
     }
-    let (thaw, item) = approved(&mut shard, "abc", config("ab", 2));
+    let (thaw, item) = approved(&mut shard, "abc", config("abc", 2));
     let mut forged = thaw.clone();
     forged.approvals[2].signature = forged.approvals[0].signature.clone();
     assert_eq!(enact(&mut shard, &forged), Err(Refusal::BadSignature));

@@ -214,7 +214,11 @@ fn no_answer_about_a_committee_passes_the_gate_before_its_last_report() {
 
 #[test]
 fn a_thaw_must_revoke_or_pardon_each_reported_key() {
-    let mut shard = Shard::new("abcde", 3);
+    [7, FORMAT].into_iter().for_each(settle_two_reports_in_a_thaw);
+}
+
+fn settle_two_reports_in_a_thaw(format: u8) {
+    let mut shard = Shard::of_format(format, Limits::default(), config("abcde", 3));
     assert!(report(&mut shard, "abc", 'e') && report(&mut shard, "a", 'd'));
     shard.restart();
     assert_eq!(
@@ -228,7 +232,8 @@ fn a_thaw_must_revoke_or_pardon_each_reported_key() {
     assert_eq!(pardon(&mut shard, suspects("e"), frozen(config("abcde", 3))), barred_by("d"));
     let dropping = propose_bare(&mut shard, frozen(config("abcde", 3)));
     assert_eq!(dropping, Err(Refusal::invalid(LinkError::Misreported)));
-    shard.rotate(frozen(config("abcd", 3)));
+    // From level 8 that key cannot leave in the freeze without being revoked.
+    shard.rotate(frozen(config(if format < 8 { "abcd" } else { "abcde" }, 3)));
     assert_eq!(propose_bare(&mut shard, config("abcd", 3)), barred_by("de"));
 
     let thaw = pardon(&mut shard, suspects("d"), revoking("e", config("abcd", 3))).unwrap();
@@ -242,7 +247,7 @@ fn a_report_ends_a_thaw_that_is_open_or_waits() {
     for approvers in ["a", "ab"] {
         let mut shard = Shard::with(Limits::default(), frozen(locked(config("abc", 2))));
         let thaw = shard.propose('a', locked(config("abc", 2))).unwrap();
-        let other = shard.propose('a', frozen(config("ab", 2))).unwrap();
+        let other = shard.propose('a', frozen(config("abc", 2))).unwrap();
         shard.approve(&thaw, approvers);
         report(&mut shard, "c", 'c');
         assert_eq!([&thaw, &other].map(|it| shard.outcome(it)), [Outcome::Barred, Outcome::Open]);

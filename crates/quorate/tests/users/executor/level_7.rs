@@ -31,6 +31,13 @@ impl Desk {
         let mut peers: serde_json::Value = checked::open(&self.read(&path)).unwrap().value;
         peers["data_format"] = 7.into();
         self.write(&path, checked::seal(&peers));
+        // Only a restore has claimed the directory by now.
+        for claim in ["owner", "owner.copy"].map(|it| format!("{dir}/nodes/0/data/{it}")) {
+            if let Ok(text) = std::fs::read_to_string(self.path(&claim)) {
+                let first = text.lines().next().unwrap();
+                self.write(&claim, first.replace("quorate/8", "quorate/7") + "\n");
+            }
+        }
         self.ok(&format!("quorate cluster up --dir {dir}"));
     }
 

@@ -40,14 +40,8 @@ struct Standing {
 
 impl ShardState {
     /// Whether the ledger has every hold, so that none is inferred.
-    pub(in crate::state) fn records_holds(&self) -> bool {
+    pub fn records_holds(&self) -> bool {
         self.saved.v8.holds.are_recorded
-    }
-
-    /// Whether a leader at level 8 should log [`RecordHolds`](crate::state::Command::RecordHolds). While proving
-    /// is open, more committees can come that the backup lacked, and those must be held too.
-    pub fn may_record_holds(&self) -> bool {
-        !self.records_holds() && !self.awaits_closing()
     }
 
     fn holds_of(&self, committee: Name) -> Option<&Standing> {
@@ -161,9 +155,10 @@ impl ShardState {
         }
     }
 
-    /// Records every hold that is inferred now, and infers no more.
+    /// Records every hold that is inferred now, and infers no more. While proving is open, more committees can
+    /// come that the backup lacked, so it does nothing until that has closed.
     pub(in crate::state) fn record_holds(&mut self) {
-        if !self.saved.has_v8_entry || !self.may_record_holds() {
+        if !self.saved.has_v8_entry || self.records_holds() || self.awaits_closing() {
             return;
         }
         for (committee, slot) in
