@@ -16,7 +16,12 @@ fn room() -> Room {
 
 /// Founds as many as fit, and then takes each step in all of them. Returns what the shard then holds.
 fn held_after(first: Config, steps: &[fn(&mut Shard)]) -> u64 {
-    let (mut shard, mut names) = (Shard::new("ab", 2), Vec::new());
+    held_at(quorate_shard::state::FORMAT, first, steps)
+}
+
+fn held_at(format: u8, first: Config, steps: &[fn(&mut Shard)]) -> u64 {
+    let (mut shard, mut names) =
+        (Shard::of_format(format, Limits::default(), config("ab", 2)), Vec::new());
     shard.state.set_room(room());
     let refusal = (0..1000).find_map(|number| {
         shard.name = format!("vault-{number}").parse().unwrap();
@@ -220,10 +225,7 @@ fn so_do_those_that_all_members_imply_of_each_other_and_none_is_refused() {
 
 /// Every seat proposes a removal, and approves as many others as it may.
 fn fill_places(shard: &mut Shard) {
-    let mut next = config(&TWENTY[1..], 19);
-    if shard.live().config().frozen {
-        next = frozen(revoking(&TWENTY[..1], next));
-    }
+    let next = Config { frozen: shard.live().config().frozen, ..config(&TWENTY[1..], 19) };
     let items = Vec::from_iter(TWENTY.chars().map(|by| shard.propose(by, next.clone()).unwrap()));
     for (seat, by) in TWENTY.chars().enumerate() {
         let others = items.iter().cycle().skip(seat).take(18);
@@ -241,7 +243,8 @@ fn so_does_a_removal_by_every_member() {
 #[should_panic(expected = "open bug H14: ")]
 fn so_do_first_reports_and_proposals_together() {
     let report = |shard: &mut Shard| make_first_reports(shard, TWENTY);
-    let held = held_after(frozen(config(TWENTY, 11)), &[report, fill_places]);
+    // Level 8 refuses these removals, since the committee is frozen. Its pools overlap all the same.
+    let held = held_at(7, frozen(config(TWENTY, 11)), &[report, fill_places]);
     assert!(held < 2 * MEMORY);
     assert!(held < MEMORY, "open bug H14: they bring the shard to {held} bytes");
 }

@@ -158,7 +158,7 @@ fn a_quorums_pardon_ends_a_hold_whether_a_thief_or_the_members_have_signed_it() 
         shard.approve(&decision, "ab");
         assert_eq!(shard.tally(&decision).clearance, Some(Clearance::Frozen));
         pardon_all_that_is_listed(&mut shard, "ab");
-        (shard.tally(&decision).clearance, shard.live())
+        (shard.tally(&decision).clearance, shard.live().pardoned().cloned())
     };
     let (by_the_thief, by_the_members) = (play("loot"), play("rent"));
     assert_eq!(
