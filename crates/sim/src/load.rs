@@ -415,6 +415,11 @@ impl Load {
         Some(id)
     }
 
+    /// By the last read of it.
+    pub fn is_known_as_frozen(&self, committee: Name) -> bool {
+        self.committees[&committee].known.as_ref().is_some_and(|it| it.epoch.config().frozen)
+    }
+
     pub fn propose(&mut self, world: &mut World, committee: Name) -> Option<Id> {
         // Two proposals that last would keep their author from ever proposing again.
         let may_last = world.scenario.limits.proposals_per_member > 2;

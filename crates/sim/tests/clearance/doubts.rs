@@ -78,8 +78,9 @@ fn the_upgrade_holds_for_a_quorum_of_which_a_member_has_since_left() {
 }
 
 /// Five of six can rotate. Returns the fifth approval of the thief's revocation, unsent.
-fn backed_by_four() -> (Story, Request) {
-    let (mut story, all) = (Story::new(9, 10_000_000), [1, 2, THIEF, 4, 5, 6]);
+fn backed_by_four(first_level: fleet::Level) -> (Story, Request) {
+    let mut story = Story::of(Scenario { first_level, ..Scenario::calm(9, 3, 1) });
+    let all = [1, 2, THIEF, 4, 5, 6];
     let seated = Config::new(all.map(|who| operator(who).1).into(), 1);
     let mut next = Config { rotation_threshold: 5, safeguards: Some(LOCK), ..seated };
     let last = story.prepare(0, next.clone(), &all);
@@ -91,14 +92,25 @@ fn backed_by_four() -> (Story, Request) {
 
 #[test]
 fn a_salvage_holds_for_a_quorum_that_is_larger_than_its_reports_show() {
-    let (mut story, last) = backed_by_four();
-    story.script.insist(0, last).unwrap();
-    assert_eq!(story.after_a_salvage(), Some(Unfinished));
+    for level in [7, fleet::LEVEL] {
+        let (mut story, last) = backed_by_four(level);
+        story.script.insist(0, last).unwrap();
+        assert_eq!(story.after_a_salvage(), Some(Unfinished));
+    }
 }
 
 #[test]
 fn but_not_for_four_who_were_no_quorum() {
-    assert_eq!(backed_by_four().0.after_a_salvage(), None);
+    assert_eq!(backed_by_four(fleet::LEVEL).0.after_a_salvage(), None);
+}
+
+#[test]
+#[should_panic(expected = "open bug M111: ")]
+fn nor_does_level_8_keep_what_level_7_has_guessed_of_them() {
+    let (mut story, _) = backed_by_four(7);
+    story.after_a_salvage();
+    story.upgrade();
+    assert!(story.script.view(0).revocation.is_none(), "open bug M111: it is held");
 }
 
 /// In their order, in which the first get the places for reports.

@@ -161,9 +161,9 @@ impl ShardState {
         if !self.saved.has_v8_entry || self.records_holds() || self.awaits_closing() {
             return;
         }
-        for (committee, slot) in
-            Vec::from_iter(self.slots.iter().map(|(name, slot)| (*name, *slot)))
-        {
+        // Every replica must append the records in the same order.
+        let by_name = BTreeMap::from_iter(self.slots.iter().map(|(name, slot)| (*name, *slot)));
+        for (committee, slot) in by_name {
             if planted!("earlier-holds-are-not-recorded") {
                 break;
             }
