@@ -11,6 +11,8 @@ mod foundings;
 #[allow(dead_code, reason = "the tests in `cluster` use the rest")]
 #[path = "cluster/harness.rs"]
 mod harness;
+#[path = "last_release/holds.rs"]
+mod holds;
 #[path = "cluster/rolling.rs"]
 mod rolling;
 

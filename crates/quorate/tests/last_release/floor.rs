@@ -9,7 +9,7 @@ use std::path::Path;
 const REFUSAL: &str = "runs release 0.9.0 at level 6";
 
 /// That release founds or restores a network at level 7, but runs at the level that a node's list of peers names.
-fn lower_to_level_6(cluster: &Path, id: u32) {
+pub fn lower_to_level_6(cluster: &Path, id: u32) {
     let path = cluster.join(format!("nodes/{id}/node.peers.json"));
     let text = std::fs::read_to_string(&path).unwrap();
     let mut list: serde_json::Value = checked::open(&text).unwrap().value;
@@ -17,7 +17,7 @@ fn lower_to_level_6(cluster: &Path, id: u32) {
     std::fs::write(&path, checked::seal(&list)).unwrap();
 }
 
-fn fleet_at_level_6(nodes: u32) -> (Network, impl Fn(&str) -> String + use<>) {
+pub fn fleet_at_level_6(nodes: u32) -> (Network, impl Fn(&str) -> String + use<>) {
     let dir = tempfile::tempdir().unwrap();
     let options = LocalOptions { nodes, replicas: 3, shards: Some(2), ..LocalOptions::default() };
     let cluster = LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap();
