@@ -24,7 +24,9 @@ impl FailedReads {
     }
 
     pub fn tick(&mut self, now: u64) {
-        let anew = self.drive_fails.then_some(now + DISTRUST_MS);
+        // Repairs can come so fast that no tick finds the drive failing, while every read still fails.
+        let fails = self.drive_fails || self.awaits_repair && self.are_lasting(now);
+        let anew = fails.then_some(now + DISTRUST_MS);
         self.distrusted_until = anew.or(self.distrusted_until.filter(|until| now < *until));
     }
 

@@ -39,6 +39,8 @@ impl Script {
     fn found_another(&mut self, node: NodeId) {
         let (_, founding) = self.founding("another");
         self.insist(node, founding).unwrap();
+        // The answer needs only a majority, which may be just the nodes whose disks are then replaced.
+        self.world.sleep(1000);
     }
 
     /// Restarts the fleet, with these disks of another timeline in place and given up.
