@@ -60,6 +60,8 @@ fn a_zone_that_returns_brings_no_second_wave_of_waits() {
             script.turn_to(shard);
             script.opens(0, 120)
         }));
+        // A frame that is overtaken can be dropped, which costs a resend and which no real connection does.
+        script.world.keep_frames_in_order();
         let mut opens = |rounds: usize| {
             Vec::from_iter((0..rounds * 20).map(|nth| by_shard[nth % 20].remove(0)))
         };
