@@ -35,6 +35,7 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | Ledger record | 15 | `Outcomes` | The log's first entry of level 8 |
 | Ledger record | 16 | `Salvaged` | The log's first entry of level 8 |
 | A shard's command | The last | `RecordHolds`, `RecordOutcomes` | As their records |
+| `Reply`, between nodes | The last | `InHold` | The log's first entry of level 8 |
 | A piece of a salvage | The last | `Witnessed::Hold`, `Witnessed::EveryHold` | `RECORDED_HOLDS` |
 | `v8::Added` | In this order | `holds`, `recording`, `event_hashes` | |
 | A witness's directory | A tail, written only if it is not empty | The newest hold of each committee, and the newest record of outcomes | |

@@ -8,9 +8,8 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 | Bug | What could be tried |
 |---|---|
-| M32, M36 | Refuse the read of a payer of 0.8.0 during a hold. That client could then neither veto nor pardon |
 | B13 | Rewrite each unlabelled segment after the upgrade |
-| M32's thief, T1, T14 | A second model accepts the arguments that no fix exists |
+| [Recorded holds](../rules/recorded-holds.md#what-is-left) | Two needless holds are known only from reading: one for a key that is seated again under a full list of revoked keys, and one for a removal whose link the witnesses never got |
 | H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
 | M60, M63, M86, M103, M107 | Each file names a cure or a reason |
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |

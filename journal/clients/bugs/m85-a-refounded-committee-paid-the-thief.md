@@ -14,3 +14,5 @@ To let founders sign the restore's id would spare honest ones that step, but it 
 **Left.** A committee that was founded again below level 7 is not held, and `restores::so_it_does_a_committee_that_was_founded_again_below_level_7` is expected to fail. Nothing marks it among those that have pardoned the loss, so the upgrade would have to hold all of them. A wipe or a rollback with no restore is [M112](m112-a-thief-was-paid-after-a-total-wipe.md).
 
 **Test.** `lost_revocations::nor_if_he_sends_the_founding_of_a_committee_that_the_backup_lacks`.
+
+**Since.** Level 8 [holds each committee of a restored shard that has no pardon](../../rules/recorded-holds.md), and that test passes.

@@ -12,3 +12,5 @@
 
 **Test.** `without_safeguards_an_upgrade_or_a_salvage_holds_for_a_lone_report_only_once_its_key_is_removed`, in the simulator's `clearance.rs`.
 `doubts::the_upgrade_holds_for_a_revocation_that_a_rival_cut_short_by_dropping_the_safeguards` is expected to fail.
+
+**Since.** `quorate rotation unfinished` [finds what is left in the history](../../rules/recorded-holds.md), and the test that was expected to fail now checks that.

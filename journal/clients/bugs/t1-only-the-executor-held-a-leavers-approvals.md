@@ -41,3 +41,5 @@ From level 7 such a rotation leaves the key's revocation [unfinished](m32-a-thie
 |---|---|
 | Hold for every key that leaves in a freeze | A committee that revokes one key often replaces honest ones in the same freeze. Their approvals would be held for good in every library, also in chains that 0.8.0 stored |
 | Hold for a key that left before a freeze | Each freeze would hold the unpaid approvals of all who have ever retired |
+
+**Since.** Payers [always hold for such a key](../../rules/leavers.md), and level 8 refuses the rotation.
