@@ -11,12 +11,15 @@ use serde_json::json;
 use std::path::{Path, PathBuf};
 
 /// Prints the verdict that the node's next start would reach, and fails if the directory does not count.
+/// A directory that the node would not open gets no verdict, and the error says why.
 pub fn run(config_file: &Path, dir: Option<PathBuf>, as_json: bool) -> Result<()> {
     let config = Config::load(config_file)?;
     let (id, list) = (config.id, peers_file(&config, config_file));
     let dir = dir.unwrap_or(config.data_dir.clone());
     let network = read_charter(&config.charter)?.network();
-    let known = KnownPeers::load(&list, read_stand_ins(&config)?.restore.unwrap_or(network), id)?;
+    let fleet = read_stand_ins(&config)?.restore.unwrap_or(network);
+    let known = KnownPeers::load(&list, fleet, id)?;
+    crate::owner::check_usable(&dir, fleet, id, known.data_format)?;
     let (listed, found) = (known.disk.listed(), own_disk::examine(&known, &dir)?);
     let verdict = judge(&listed, &found);
     let named = if let Listed::Token(token) = &listed { Some(&*token.0) } else { None };

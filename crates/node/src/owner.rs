@@ -1,6 +1,6 @@
 //! A data directory belongs to one node of one network and has one level. Its file `owner` says so.
 
-use crate::data_dir::{WITNESS_STORE, has_own_file, lacks_ledgers, mark_blank};
+use crate::data_dir::{WITNESS_STORE, has_own_file, is_unclaimed, lacks_ledgers, mark_blank};
 use crate::private;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_core::LOG_DIR;
@@ -59,11 +59,31 @@ pub fn open_up_to(
     network: Hash,
     id: NodeId,
 ) -> Result<(RealDisk, Level)> {
+    check_data(dir, network, id)?;
+    let (disk, level) = open_between(BELOW_THE_FLOOR, newest, dir, network, id)?;
+    Ok((disk, if level < OLDEST_LEVEL { 0 } else { level }))
+}
+
+fn check_data(dir: &Path, network: Hash, id: NodeId) -> Result<()> {
     if let Some(level) = level_of_old_data(dir, network, id)? {
         bail!("{} holds data of level {level}, {MIGRATE}", dir.display());
     }
-    let (disk, level) = open_between(BELOW_THE_FLOOR, newest, dir, network, id)?;
-    Ok((disk, if level < OLDEST_LEVEL { 0 } else { level }))
+    Ok(())
+}
+
+/// Fails if the directory is not this node's, or if it or the node's list has a level at which this release
+/// does not run. This writes nothing.
+pub fn check_usable(dir: &Path, network: Hash, id: NodeId, listed: Level) -> Result<()> {
+    let claimed = claimed_level(dir, network, id);
+    ensure!(
+        claimed.is_some() || is_unclaimed(dir)?,
+        "{} is not of node {id} in this fleet, or its file `{OWNER}` is damaged. Give the node its own disk",
+        dir.display()
+    );
+    let claimed = claimed.unwrap_or(0);
+    ensure!(claimed.max(listed) <= LEVEL, "a later release has run this node. Run that release");
+    check_data(dir, network, id)?;
+    check_list(listed, claimed)
 }
 
 /// The level that this node's claim names, if no node runs at it and the directory holds data. This writes nothing.

@@ -417,6 +417,15 @@ fn inspect_gives_the_verdict_of_a_start_and_its_next_step_and_writes_nothing() {
     expect("missing", "empty", "mount it");
     assert_eq!(files(), before);
 
+    for (edit, reason) in
+        [("s/node 0/node 1/", "not of node 0"), ("s,/[0-9]*,/6,", "cluster migrate")]
+    {
+        sh(&format!("rm -rf other; cp -a data other; sed -i '{edit}' other/owner*"));
+        let said =
+            sh(&format!("! '{BINARY}' disk inspect --config node.toml --data-dir other 2>&1"));
+        assert!(said.contains(reason), "{said}");
+    }
+
     sh("cp old-list node.peers.json");
     expect("data", "list_is_older", "--trust-disk");
     network.reset_lists_of_peers();
