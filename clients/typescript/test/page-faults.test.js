@@ -1,11 +1,13 @@
 // The page and its server, while nodes fail. It says only what it knows.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
 import { successor, voter } from "quorate";
 import { startBalanced } from "./balanced.js";
 import { phone, servePage } from "./browser.js";
-import { alice, bob, carol, foundOn } from "./cluster.js";
+import { alice, bob, carol, foundOn, startCluster } from "./cluster.js";
 
 /** Dana has a seat under a time lock, and looks at her empty list. The page's server uses node 0. */
 async function watching(t) {
@@ -66,6 +68,38 @@ test("an item's view tells of an outage while the client is still trying", async
   await dana.page.evaluate("{ const now = performance.now(); performance.now = () => now; }");
   await fleet.nodes("stop", 1, 2);
   await dana.see("may be out of date.");
+});
+
+test("the list names a pinned committee that its token cannot read", async (t) => {
+  const fleet = await startCluster({ size: { nodes: 1, shards: 1 } });
+  const [open, closed] = [await foundOn(fleet.client), await foundOn(fleet.client)];
+  const [token, operators] = ["4f7c1d0e9b2a48d6a1c35e70", "b81e6a5c03d94f27c6e0d913"];
+  const settings = "demo/nodes/0/node.toml";
+  await fleet.nodes("down");
+  await fleet.save(
+    "demo/nodes/0/credentials.toml",
+    `[operators]\ntokens = ["${operators}"]\nread = ["*"]\n` +
+      `[firm]\ntokens = ["${token}"]\nread = ["${open.name}"]\n`,
+  );
+  const before = await readFile(join(fleet.folder, settings), "utf8");
+  await fleet.save(settings, `credentials_file = "credentials.toml"\n${before}`);
+  const file = await readFile(join(fleet.folder, "demo/cluster.toml"), "utf8");
+  await fleet.save("demo/cluster.toml", `token = "${operators}"\n${file}`);
+  await fleet.nodes("up");
+
+  async function listOf(pins) {
+    const dana = await phone(t, await servePage(t, fleet, pins), token);
+    await dana.enrol();
+    await dana.tap("Waiting");
+    await dana.see(/Nothing waits for you|The list is empty/);
+    return dana;
+  }
+  const dana = await listOf([open, closed]);
+  assert.equal(await dana.page.getByText("Nothing waits").count(), 0);
+  await dana.see("Your access token cannot read every pinned committee");
+  await dana.see(closed.name);
+  await dana.look("unread");
+  await (await listOf([open])).see("Nothing waits for you.");
 });
 
 test("the list names a committee whose genesis is not the pinned one", async (t) => {

@@ -1,5 +1,8 @@
+import { newNonce } from "../bytes.js";
+import { Refused } from "../errors.js";
 import { Inbox } from "../inbox.js";
-import type { Decision, Rotation } from "../index.js";
+import type { Client, Decision, Rotation } from "../index.js";
+import { persistently, sleep } from "../waiting.js";
 import { LATE_AFTER_MS, count, el, fill, heading, notice, para, small, time } from "./dom.js";
 import type { MemberVisit } from "./visit.js";
 
@@ -11,6 +14,9 @@ const RELIST_EVERY_MS = 3000;
 /** A long list takes time to send and to verify, so it is read less often. */
 const MS_PER_ITEM = 5;
 const MOST_SHOWN = 200;
+/** An operator can narrow a credential while the page is open. */
+const RECHECK_TOKEN_EVERY_MS = 60_000;
+const MOST_ATTESTED = 200;
 
 type Item = Decision | Rotation;
 
@@ -90,21 +96,45 @@ class Listing {
   }
 }
 
+/**
+ * A stream leaves out, with no word, what its token may not read. An attestation is the one read of
+ * many names that is refused instead. Any other refusal is the stream's to tell of.
+ */
+async function whyUnread(client: Client, names: string[], signal: AbortSignal): Promise<string> {
+  for (let at = 0; at < names.length; at += MOST_ATTESTED) {
+    const committees = names.slice(at, at + MOST_ATTESTED).join();
+    const path = `/attestation?nonce=${newNonce()}&committees=${committees}`;
+    try {
+      await persistently({ signal }, () => client.session.transport.get(path, { signal }));
+    } catch (error) {
+      if (!(error instanceof Refused)) throw error;
+      if (error.code === "forbidden") return error.message;
+    }
+  }
+  return "";
+}
+
 export async function waitingView({ client, pins, signer, signal, show }: MemberVisit) {
   const [status, rows] = [el("div", { role: "status" }), el("div", {})];
   show(heading("Waiting for you"), status, rows);
   let [latest, lastWhole]: [Listing, Listing?] = [new Listing()];
   let [isLate, why, timer, drawn] = [false, "", 0, ""];
+  /** Why the token cannot read some pinned committee, once that is known. */
+  let unread: string | undefined;
 
   function draw() {
     // The old list stays while a new one is on its way.
     const all = [...new Map([...(lastWhole?.items ?? []), ...latest.items]).values()];
     const [shown, { tooNew }] = [choose(all), lastWhole ?? latest];
     const strangers = [...(lastWhole ?? latest).strangers].sort().join(", ");
-    const none = strangers ? "No other committee has an item for you." : "Nothing waits for you.";
+    const noneRead = strangers
+      ? "No other committee has an item for you."
+      : "Nothing waits for you.";
+    const none = unread ? "The list is empty, but may not be whole." : noneRead;
+    const isKnown = lastWhole && (all.length > 0 || unread !== undefined);
     const found = all.length > 0 ? `${count(all.length, "item")}.` : none;
     const listed = shown.map((it) => [it.id, alarmOf(it)]);
-    const basis = [isLate, why, !lastWhole, found, tooNew, strangers, listed];
+    const basis = [isLate, why, !isKnown, found, tooNew, strangers, unread, listed];
     // What has not changed must stay under the finger, and not be read aloud again.
     if (drawn === JSON.stringify(basis)) return;
     drawn = JSON.stringify(basis);
@@ -114,13 +144,19 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
       isLate
         ? notice("bad", doubt, why && small(why))
         : para(
-            lastWhole ? found : "Looking…",
+            isKnown ? found : "Looking…",
             all.length > MOST_SHOWN && ` These ${MOST_SHOWN} come first.`,
           ),
       strangers &&
         notice(
           "bad",
           `Items of ${strangers} are not shown, since they do not verify against the pin. A stranger has the name, the pin is wrong, or the service has gone back.`,
+        ),
+      unread &&
+        notice(
+          "bad",
+          "Your access token cannot read every pinned committee, so more may wait for you than is shown. Ask for a token that can.",
+          small(unread),
         ),
       tooNew > 0 &&
         notice("bad", `Only a newer release of this page can show ${count(tooNew, "more item")}.`),
@@ -146,18 +182,36 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
   const inbox = new Inbox(client, [signer.publicKey], { pinned: pins, signal, onOutage });
   expectWholeIn(0);
   draw();
-  for (; ; latest = new Listing()) {
-    for await (const { items, caughtUp, unrecognized, strangers, contradicted } of inbox.follow()) {
-      for (const it of items) latest.items.set(it.id, it);
-      latest.tooNew += unrecognized.length;
-      for (const it of strangers) latest.strangers.add(it);
-      for (const [it] of contradicted) latest.strangers.add(it);
-      if (caughtUp) {
-        [lastWhole, latest.wholeAt] = [latest, latest.wholeAt ?? performance.now()];
-        expectWholeIn(latest.lastsMs + MS_PER_ITEM * latest.items.size);
-      }
+  await Promise.all([list(), checkToken()]);
+
+  async function checkToken() {
+    for (;;) {
+      unread = await whyUnread(client, Object.keys(pins), signal);
       draw();
-      if (performance.now() - (latest.wholeAt ?? Infinity) > latest.lastsMs) break;
+      await sleep(RECHECK_TOKEN_EVERY_MS, signal);
+    }
+  }
+
+  async function list() {
+    for (; ; latest = new Listing()) {
+      for await (const {
+        items,
+        caughtUp,
+        unrecognized,
+        strangers,
+        contradicted,
+      } of inbox.follow()) {
+        for (const it of items) latest.items.set(it.id, it);
+        latest.tooNew += unrecognized.length;
+        for (const it of strangers) latest.strangers.add(it);
+        for (const [it] of contradicted) latest.strangers.add(it);
+        if (caughtUp) {
+          [lastWhole, latest.wholeAt] = [latest, latest.wholeAt ?? performance.now()];
+          expectWholeIn(latest.lastsMs + MS_PER_ITEM * latest.items.size);
+        }
+        draw();
+        if (performance.now() - (latest.wholeAt ?? Infinity) > latest.lastsMs) break;
+      }
     }
   }
 }
