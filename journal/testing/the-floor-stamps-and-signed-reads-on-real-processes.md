@@ -50,4 +50,4 @@ Those of a payer that fails show that a retry cannot be avoided. They do not sho
 ## Found
 
 - `quorate disk inspect` advised starting a node whose data needs the migration. It now fails with the start's own error.
-- A committee that was founded on a restored fleet at level 8 was held, although the changelog said that it needs no pardon. That hold ends with the change that records holds, which had yet to land.
+- A committee that was founded on a restored fleet at level 8 was held, although the changelog said that it needs no pardon. The change that records holds had yet to land. With it, the same steps gave a clear approval.
