@@ -9,7 +9,9 @@
 //! page is full, in the first later one with room.
 
 use super::{ENTRY_BYTES, Entry, Hashed};
+use crate::disk::BLOCK;
 use crate::files::{checksum, encode, u64_at};
+use crate::unread::block_of;
 use crate::{Disk, Error, File, GroupId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -123,10 +125,10 @@ impl Table {
             .0)
     }
 
-    /// The home page, and the next one, into which it may have spilt.
+    /// The disk's block with the home page. One search in sixty spills into the next block, and waits.
     pub fn prefetch(&self, hash: &Hashed) {
-        let page = PAGE_BYTES as u64;
-        self.file.prefetch((1 + self.header.home_of(hash)) * page, 2 * page);
+        let home = (1 + self.header.home_of(hash)) * PAGE_BYTES as u64;
+        self.file.prefetch(block_of(home), BLOCK as u64);
     }
 
     pub fn find(&self, hash: &Hashed) -> Result<Option<Entry>, Error> {

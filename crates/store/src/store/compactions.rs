@@ -26,6 +26,8 @@ const OVERDUE_CHECKPOINTS: usize = 3;
 const PARTS_FOR_THE_GONE: u64 = 8;
 /// The last two segments cannot be rewritten. They are ended early to free this part of a full segment.
 const PARTS_FOR_A_ROLLOVER: u64 = 16;
+/// A segment with this much to free has the scrubber hurry, since the others are likely to have as much.
+const HURRYING_BYTES: u64 = 16 << 20;
 const CANDIDATES_PER_CALL: usize = 64;
 
 #[derive(Default)]
@@ -35,6 +37,8 @@ pub(super) struct Compactions {
     candidates: BTreeSet<u64>,
     /// Segments in which groups that are gone take much room, each with the bytes of the others.
     deserted: BTreeMap<u64, u64>,
+    /// The scrubber hurries until it has finished this many passes.
+    pub hurries_until_pass: u64,
     /// For a store that [sheds states](super::Options::sheds_states): all before this one have been candidates.
     shed_before: u64,
     /// The new file lacks what was trimmed before the fence, so it waits for that to be final.
@@ -77,6 +81,9 @@ impl Store {
             && gone * PARTS_FOR_THE_GONE >= gone + kept
         {
             self.compactions.deserted.insert(segment, kept);
+            if gone >= HURRYING_BYTES {
+                self.compactions.hurries_until_pass = self.health().scrub_passes + 2;
+            }
         }
     }
 

@@ -76,9 +76,14 @@ impl Store {
         }
     }
 
-    /// How fast the scrubber should read, in bytes a second, to get through the store in a week.
-    pub fn scrub_rate_for_a_week(&self) -> u64 {
-        self.repairs.scrubber.bytes_in_pass() / (7 * 24 * 60 * 60)
+    /// How fast the scrubber should read, in bytes a second. That is enough to get through the store in a
+    /// week, or without limit while it finds much room to give back.
+    pub fn wanted_scrub_rate(&self) -> u64 {
+        let scrubber = &self.repairs.scrubber;
+        match scrubber.passes < self.compactions.hurries_until_pass {
+            true => u64::MAX,
+            false => scrubber.bytes_in_pass() / (7 * 24 * 60 * 60),
+        }
     }
 
     /// Changes how fast the scrubber reads.

@@ -297,3 +297,18 @@ fn a_group_that_comes_back_while_its_old_entries_are_removed_keeps_its_new_ones(
         assert_eq!(store.read(3, 1, usize::MAX).unwrap(), [&b"back"[..]]);
     }
 }
+
+#[test]
+fn the_scrubber_hurries_only_while_it_finds_much_room_to_give_back() {
+    let mut store = Store::open(Arc::new(SimDisk::new(1)), DIR, Options::default()).unwrap().0;
+    store.append(0, 1, b"entry");
+    (1..=20).for_each(|index| store.append(1, index, &vec![7; 1 << 20]));
+    store.flush().unwrap();
+    store.drop_group(1);
+    let rates = Vec::from_iter((0..1000).map(|tick| {
+        store.tick(100 * tick);
+        store.flush().unwrap();
+        store.wanted_scrub_rate()
+    }));
+    assert!(rates[0] < 1000 && rates.contains(&u64::MAX) && rates[999] < 1000);
+}
