@@ -34,6 +34,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.
 - In a chain of three half-connected nodes, the middle one can make no fallback read (Q2). A fleet that an earlier release restored keeps the old names of its zones (A9).
 - The reports of some early testers were lost. M7 and M10 are among their finds, and nobody can now say what those were, or whether they are fixed. No tester's script for a bug whose id begins with M is kept, so only the project's own tests show those fixes.
+- With its index out of the cache, a shard took only 5,700 to 6,400 of 8,000 opens a second on one machine, and all on another (V14). A start and a backup with nothing new still grow with the number of files. [The journal](../storage/costs-that-grew-with-age.md) has the figures.
 
 ## Known only from reading
 
