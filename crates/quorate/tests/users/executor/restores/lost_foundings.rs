@@ -1,7 +1,7 @@
 //! A founding is public, so a thief must not be able to send it again once a loss has taken its committee.
 
 use super::{ONE_SHARD, OTHER};
-use crate::backup::{RESTORED, close_proving, connect};
+use crate::backup::{close_proving, connect};
 use crate::desk::{Desk, ONE_NODE, roll_back, treasury};
 use crate::executor::NOTHING;
 use crate::restores::lose_and_restore;
@@ -45,6 +45,15 @@ fn assert_that_the_thief_cannot_found_it(desk: &Desk, fleet: &str) {
     assert_ne!(again["genesis"].as_str().unwrap(), chain.links[0].epoch().hash().to_string());
 }
 
+fn assert_that_a_new_committee_needs_no_pardon(desk: &Desk, fleet: &str) {
+    let cluster = format!("--cluster {fleet}/cluster.toml");
+    desk.json(&format!(
+        "quorate committee found young dana.pub --threshold 1 -k dana.key {cluster}"
+    ));
+    let id = desk.approve("young", &format!("rent {cluster}"), "dana");
+    desk.ok(&format!("quorate decision wait young {id} {cluster}"));
+}
+
 /// `lose` empties the fleet's disk, or puts back the copy `old`, which is from before the founding.
 fn lose_the_vault(lose: &str) -> Desk {
     let desk = treasury(ONE_NODE);
@@ -67,14 +76,14 @@ fn a_restored_fleet_refuses_the_founding_of_a_committee_that_its_backup_lacks() 
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
     assert_that_the_thief_cannot_found_it(&desk, "restored");
-    desk.json(&format!(
-        "quorate committee found young dana.pub --threshold 1 -k dana.key {RESTORED}"
-    ));
+    assert_that_a_new_committee_needs_no_pardon(&desk, "restored");
 }
 
 #[test]
 fn so_does_a_fleet_that_was_wiped() {
-    assert_that_the_thief_cannot_found_it(&lose_the_vault("rm -r net/nodes/0/data"), "net");
+    let desk = lose_the_vault("rm -r net/nodes/0/data");
+    assert_that_the_thief_cannot_found_it(&desk, "net");
+    assert_that_a_new_committee_needs_no_pardon(&desk, "net");
 }
 
 #[test]
