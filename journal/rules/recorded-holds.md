@@ -58,7 +58,7 @@ A second model tried three schedules.
 
 [`random.rs`](../../crates/sim/tests/clearance/random.rs) draws stories of 24 steps: reports, revocations, removals and pardons between power cuts, salvages, rollbacks of the shard, restores and the upgrade. A model of twenty lines knows which quorums there were. The shard is asked after each step, and the witnesses after three in ten, with the shard down.
 
-Every run plays ten seeds in each of three ways: at level 8, at level 7, and with the upgrade at a random step. Level 7 must give the model's answer too, except that after a loss it may hold for nothing. `HOLD_SEEDS=200` passed in all three ways. The stories find each planted bug of [`holds.toml`](../../mutants/bugs/holds.toml) that names them.
+Every run plays ten seeds in each of three ways: at level 8, at level 7, and with the upgrade at a random step. Level 7 must give the model's answer too, except that after a loss it may hold for nothing. `HOLD_SEEDS=200` passed in all three ways. In those stories level 7 held for nothing at 249 checks of 66 seeds, and level 8 at none. The ten seeds find each of the seven planted bugs of [`holds.toml`](../../mutants/bugs/holds.toml) that name them.
 
 ## What went wrong
 

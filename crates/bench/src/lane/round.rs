@@ -129,8 +129,10 @@ impl Lane<'_> {
             // Nobody listens unless faults are on, and a missed hint costs nothing.
             _ = self.plan.rotations.try_send((shard, deciding_due(&planned, &named, next)));
         }
-        // Vetoes come before the approval, during the wait and after it.
-        if let Some(safeguards) = &named.epoch.config().safeguards {
+        // Vetoes come before the approval, during the wait and after it. The members' freeze has no wait.
+        let only_freezes = next.epoch.config().frozen && !is_recovery;
+        if let Some(safeguards) = named.epoch.config().safeguards.as_ref().filter(|_| !only_freezes)
+        {
             for (voter, _) in named.seats().filter(|(_, member)| member.weight > 0) {
                 let later = if reception == Reception::Vetoed {
                     safeguards.rotation_delay_ms / 2
