@@ -34,15 +34,25 @@ const EXPECTED: &[(&str, &str)] = &[
     ("upsets", "Restart Loss FleetLoss Clocks SplitClocks"),
 ];
 
-/// Only about one seed in 300 meets that, so the first 300 often do not.
-const REBUILD_AMID_FAULTS: [u64; 4] = [443, 769, 804, 870];
+/// Only about one seed in 300 has a rebuild amid faults, and every change of the code shifts which. So
+/// further seeds are run, this many at a time, until one has. Every one of them must pass too.
+const MORE_AT_ONCE: usize = 30;
+const LAST_SEED: u64 = 3000;
 
 #[test]
 fn three_hundred_seeds_pass_and_meet_everything() {
     // Nor do they always give up a timeline in both ways.
     let forks = (1000..).filter(|seed| theme_of(*seed) == Some(Theme::Timelines)).take(25);
-    let (total, failed) = simulate_all((0..300).chain(REBUILD_AMID_FAULTS).chain(forks), 3);
+    let (mut total, failed) = simulate_all((0..300).chain(forks), 3);
     assert_eq!(failed, [0; 0], "these seeds failed");
+    for first in (300..LAST_SEED).step_by(MORE_AT_ONCE) {
+        if total.get("orders_amid_faults", "Rebuild") > 0 {
+            break;
+        }
+        let (more, failed) = simulate_all((first..).take(MORE_AT_ONCE), 3);
+        assert_eq!(failed, [0; 0], "these seeds failed");
+        total.merge(more);
+    }
     let listed =
         EXPECTED.iter().flat_map(|(kind, names)| names.split(' ').map(|it| (*kind, it.into())));
     for (kind, name) in listed.chain(kinds_of_fault()) {
