@@ -101,7 +101,7 @@ test("after a theft the payer gets only what is sound, and only after the thaw",
     if (held.push(...page.held) === 2) break;
   }
   assert.throws(() => successor(committee.epoch, { frozen: false }), /is reported/);
-  assert.throws(() => successor(committee.epoch, { remove: ["bob"] }), /leaves in a freeze/);
+  assert.throws(() => successor(committee.epoch, { remove: ["bob"] }), /with or during a freeze/);
   await enact(committee, { frozen: false, revoke: [bob.publicKey] });
 
   const [feed, told] = [await client.feed(options), []];
