@@ -299,6 +299,13 @@ fn so_does_one_that_resets_its_limits_too() {
     ));
 }
 
+#[cfg(feature = "outside-tools")]
+#[test]
+#[should_panic(expected = "open bug C7: ")]
+fn so_does_one_that_sets_a_lower_limit() {
+    assert!(!outlives_its_failed_payer("prlimit --pid $$ --locks=9"), "open bug C7: it runs on");
+}
+
 /// These are the two executions of *Past the bounds*. `orders` stands for a bank's queue, from which no
 /// supervisor of the payer can take an order back.
 #[test]
