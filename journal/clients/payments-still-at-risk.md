@@ -20,6 +20,8 @@ Alice has approved in a 2-of-3, Carol's key is revoked, and its thief approves. 
 
 A second model proposed to keep Bob's later signature beside the final tally, and to clear the approval with it. That keeps P4, but makes a double payment. `revoked` is documented to last for ever, and the manual says to open such a decision anew. If the members have done so and Bob's delayed vote then arrives, both are clear. The libraries' feeds would also have passed the first for good. So we judged that by reading, and did not build it.
 
+A later reader [did not accept that no fix exists](../testing/what-gave-way-in-0100.md#past-the-bounds), so T14 is a known issue again.
+
 ## Limits that the manual states
 
 These were judged by reading, and have no test that is expected to fail. Release 0.10.0 has since mended [T22](signed-reads.md) and [T23](signed-lists.md).

@@ -13,6 +13,9 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 | H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
 | M60, M63, M86, M103, M107 | Each file names a cure or a reason |
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |
+| C7 | A cgroup or a namespace of process ids for each program |
+| T14 | Count a revoked key's vote only at the deadline, if it is still needed then. [A second reader](what-gave-way-in-0100.md#past-the-bounds) proposed that, and nobody has attacked it |
+| M96, E8, M13, M91 | [The same reading](what-gave-way-in-0100.md) says what each could use. Each first needs a test that is expected to fail |
 | K3 | One cure was tried, and failed |
 | W3, P45, E39, J23, J27, U3, T12, M94 | No fix has been tried |
 | All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof. The file of M60 says why it has no test |
@@ -57,6 +60,9 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ## Checks that the release still needs
 
+- **Tests that cover less than in 0.9.0,** by [a second reading](what-gave-way-in-0100.md). No test pays an approval from a backup of version 2. H14's test of reports and proposals runs only at level 7. Python's `wait` is not run on a key that left in a freeze under 0.9.0. The independent check passes an export that has no signed list, and leaves that to `quorate verify`.
+- **Entries past the bounds that lack a test of both executions:** a node that cannot write its list of peers, a founding of an earlier release after a rollback to level 7, and a payer of 0.8.0 that already has its proof.
+- The changelog of 0.1.0 promises that its bench histories stay readable, and 0.10.0 has dropped their reader. Its changelog says so, but also that all stored data can still be read.
 - **First cases that need an adapted copy.** Three of the executor's now exit with 2, since Y12 refuses their backlog. Two more, those of E20, can no longer fail for the same reason. With an empty first run or `--from-start`, all five pass. E43's uncommitted entry passes if the leader logs a founding in place of an open.
 - A fixture of level 7, once its formats have settled.
 - On the last code: a full `audit/run`, 100,000 fresh seeds, and a tester's own record of clients under faults. The first passed at `f97a2681`, and its checks have since become stricter without a live run. Seven of its samples predate T1's hold, and should be recorded anew. A tester's 39 records at `f9b1e333`, of 1.09 million requests, broke only S, by M72. Eight more at `a406b8db` ended no hold early.
