@@ -23,7 +23,7 @@ A busy page became dearer by half a millisecond at a year, since it first sorts 
 
 ## Pages of history (V15)
 
-A scan stopped only when its page was full, so a quiet committee read every run. Stopping after some runs is not enough, because a long-lived decision is archived late with an old stamp. So a page takes files and runs in the order of the least stamp that it could want from each, and ends below the first that it leaves unread. The files that span its start are not counted, or it might never advance. The attack on the design asked for both properties, and a test with late records checks them.
+A scan stopped only when its page was full, so a quiet committee read every run. Stopping after some runs is not enough, because a long-lived decision is archived late with an old stamp. So a page takes files and runs in the order of the least stamp that it could want from each, and ends below the first that it leaves unread. The files that span its start are not counted, or it might never advance. The attack on the design asked for both properties, and a test with late records checks them. The simulator draws short pages too: with the bug `page-past-its-reads` planted, 112 of its 329 fixed seeds fail, such as 0, 3 and 4.
 
 The budget alone bounds a page, at either level. A whole export would still read every run, in about 4,100 pages for a year. At level 8 each full archive file therefore lists its committees, with the first and last run of each, and the export of an idle committee takes 16 pages, by calculation. We considered a bitmap for each run, which a shard with 23,000 committees would fill. Repairs go by records and copies by whole files, so replicas need not agree on these bytes.
 
@@ -31,13 +31,13 @@ The budget alone bounds a page, at either level. A whole export would still read
 
 Each open read one page of each table, twice, and waited for every read. The screen now prefetches 32 opens ahead. With the index dropped from the cache every 10 ms and 8,000 opens a second offered, a shard took 3,223, 3,392 and 2,714 before, and 5,717, 6,025 and 6,438 after. **That misses the goal, and the study's script passed only the last of those runs.** On the busy machine where it was written, it took 7,979 with a median of 20 ms. We guess that the quiet machine's disk was at its limit of operations, and did not trace it.
 
-Those runs prefetched two pages, which cross a block's edge one time in four. It now asks for one block, which we could not time again. The next step is the study's other half: a name and its alias could share a home page, which halves the reads. That needs a new edition of the tables, and every index made again.
+Those runs prefetched two pages, which cross a block's edge one time in four. It now asks for one block, which we could not time there again. On the busy machine it took 8,011. The next step is the study's other half: a name and its alias could share a home page, which halves the reads. That needs a new edition of the tables, and every index made again.
 
 ## Room after moves (V17)
 
 Every segment holds all shards, and only a retention made one a candidate for compaction. Marking a dropped shard's segments at the drop, as the study advised, is forgotten at a restart. A sweep at each start would be a second walk beside the scrubber's. So the scrubber itself adds up each group's bytes, and reports a segment in which groups that no longer exist have an eighth. At the old threshold of a half, a fleet that doubles would sit exactly on the edge.
 
-Our first version kept the scrubber's usual rate, and failed the study's script: after 100 s the nodes had gone from 612 MB to 510, 498 and 439. The scrubber now hurries while it finds such segments, within what the log's writes do not notice.
+Our first version kept the scrubber's usual rate, and failed the study's script: after 100 s the nodes had gone from 612 MB to 510, 498 and 439. The scrubber now hurries while it finds such segments, within what the log's writes do not notice. On a busy machine each node then went from 611 MB to 315, within a minute of the drop.
 
 ## The smaller ones
 
