@@ -26,4 +26,8 @@ They understand holds, and do not say so. The Rust client, and so the command li
 
 ## What has no fix
 
-A payer of 0.8.0 that fetched its proof before the hold began makes one more request before it pays: it reads the committee. A member with the same client makes the same request before a veto. S wants the first refused, and L wants the second answered. We answer, since a payer can be upgraded beforehand and a takeover cannot be undone. Pages of the feed that may lag, and the stream of server-sent events, keep their proofs too. No shipped payer reads those.
+A payer of 0.8.0 that fetched its proof before the hold began makes one more request before it pays: it reads the committee. A member with the same client makes the same request before a veto. S wants the first refused, and L wants the second answered. We answer, since a payer can be upgraded beforehand and a takeover cannot be undone.
+
+## What went wrong
+
+We first left the proofs in pages that may lag and in the stream of events, and wrote that no shipped payer reads those. We had checked only today's payers. A model tester read 0.8.0's executor, which asks for pages that may lag after its first, and showed on running nodes that those had the proofs during a hold. Such a page gives no clearance, so an unaware client now gets no proof of any approval in it, and fetches each certificate. The payers of 0.9.0 in Python and TypeScript ask for no such page, and lose nothing while nothing is held. No binary of 0.8.0 was run against this.

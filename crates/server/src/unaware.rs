@@ -7,7 +7,8 @@
 use axum::http::{HeaderMap, header::USER_AGENT};
 use quorate_api::{UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS};
 use quorate_planted::planted;
-use quorate_protocol::{Answer, Clearance, Refusal, Reply};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Answer, Refusal, Reply};
 
 /// Whether a call's client has said that it understands holds.
 #[derive(Clone, Copy)]
@@ -39,10 +40,11 @@ impl Awareness {
                 );
                 *answer = Err(Refusal::OnHold { reason }.into());
             }
-            // Its reader then asks for the certificate, and gets that if only a freeze holds it.
+            // Its reader then asks for the certificate, and gets that unless such a hold stands. A page
+            // that may lag gives no clearance, so any of its approvals may be held.
             Ok(Reply::Outcomes(page)) if !self.0 => {
                 let all = page.endings.iter_mut().chain(&mut page.withheld);
-                all.filter(|it| it.tally.clearance == Some(Clearance::Frozen))
+                all.filter(|it| it.tally.outcome == Outcome::Approved && !it.tally.may_act())
                     .for_each(|it| it.proof = None);
             }
             _ => {}

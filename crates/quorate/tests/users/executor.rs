@@ -2,6 +2,7 @@
 
 mod level_7;
 mod lost_states;
+mod old_payers;
 mod open_bugs;
 mod past_the_bounds;
 mod programs;

@@ -7,6 +7,7 @@ use crate::credential::Grant;
 use crate::inbox::Form;
 use crate::intake::Intake;
 use crate::limits::footprint;
+use crate::unaware::Awareness;
 use axum::extract::{RawQuery, State};
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName};
@@ -174,7 +175,9 @@ pub(super) async fn feed(
     let Some(evicted) = app.gauges.streams.take_for(&grant.account, 1) else {
         return Ok(turn_away_at(&headers, Some(&id_of(&bookmarks)), Unknown::Busy.into()));
     };
-    let mut feed = Feed { intake, grant, selection, bookmarks, asked: FuturesUnordered::new() };
+    let awareness = Awareness::of(&headers);
+    let mut feed =
+        Feed { intake, grant, awareness, selection, bookmarks, asked: FuturesUnordered::new() };
     let first = match feed.start(only.transpose()?, from_now).await {
         Ok(first) => first,
         Err(failure) => return Ok(turn_away_at(&headers, Some(&feed.id()), failure)),
@@ -196,6 +199,7 @@ type Page = (Box<Outcomes>, usize);
 struct Feed {
     intake: Arc<Intake>,
     grant: Arc<Grant>,
+    awareness: Awareness,
     selection: Selection,
     bookmarks: Bookmarks,
     asked: FuturesUnordered<BoxFuture<'static, Result<Page, Failure>>>,
@@ -263,9 +267,10 @@ impl Feed {
         let (selection, after) = (self.selection.clone(), self.bookmarks.get(&shard).copied());
         // A page that may lag would give no clearances.
         let query = FeedQuery { shard, selection, after, from_now, wait_ms, may_lag: false };
-        let (intake, grant) = (self.intake.clone(), self.grant.clone());
+        let (intake, grant, awareness) = (self.intake.clone(), self.grant.clone(), self.awareness);
         let page = async move {
-            let answer = intake.call(&grant, Ok(Request::Outcomes(query.into()))).await.answer;
+            let mut answer = intake.call(&grant, Ok(Request::Outcomes(query.into()))).await.answer;
+            awareness.filter(&mut answer);
             let bytes = footprint(&answer);
             match answer? {
                 Reply::Outcomes(page) => Ok((page, bytes)),
