@@ -11,7 +11,7 @@ use quorate_store::{
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-fn contents(disk: &SimDisk, path: &str) -> Vec<u8> {
+pub fn contents(disk: &SimDisk, path: &str) -> Vec<u8> {
     let file = disk.open(path).unwrap();
     let mut bytes = vec![0; file.size().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
@@ -68,24 +68,35 @@ fn damage_to_the_last_batch_of_a_store_without_twins_is_noticed() {
     assert!(!is_dropped, "it passed for a torn write");
 }
 
-/// A store from before 0.4.0 that never had that batch holds the same bytes.
+/// Two executions leave a store from before 0.4.0 with the same files. It must open after the first,
+/// which is a mere power cut, so it opens after the second too.
 #[test]
-#[should_panic(expected = "open bug B11")]
-fn so_is_a_last_batch_that_has_become_zeros() {
-    let disk = SimDisk::new(1);
-    let mut store = open(&disk);
-    fill(&mut store, 1, 3);
-    let file = disk.open(&files_ending(&disk, ".log")[0]).unwrap();
-    let mut earlier = vec![0; file.size().unwrap() as usize];
-    file.read_at(0, &mut earlier).unwrap();
-    store.append(1, 4, &entry(4));
-    store.flush().unwrap();
-    drop(store);
-    remove_twins(&disk);
-    earlier.resize(file.size().unwrap() as usize, 0);
-    file.write_at(0, &earlier).and_then(|()| file.sync()).unwrap();
-    let is_dropped = try_open(&disk).is_ok_and(|(store, _)| store.last_index(1) == 3);
-    assert!(!is_dropped, "open bug B11: it passed for an older disk");
+fn without_twins_a_last_batch_of_zeros_is_the_same_as_one_that_was_never_written() {
+    let [never_written, zeroed] = [false, true].map(|was_acknowledged| {
+        let disk = SimDisk::new(1);
+        let mut store = open(&disk);
+        fill(&mut store, 1, 3);
+        let tail = &files_ending(&disk, ".log")[0];
+        let (before, file) = (contents(&disk, tail), disk.open(tail).unwrap());
+        store.append(1, 4, &entry(4));
+        if was_acknowledged {
+            store.flush().unwrap();
+            assert!(offset_of(&disk, tail, &entry(4)).is_some());
+            let end = before.iter().rposition(|byte| *byte != 0).unwrap() as u64 + 1;
+            let zeros = vec![0; (file.size().unwrap() - end) as usize];
+            file.write_at(end, &zeros).and_then(|()| file.sync()).unwrap();
+        }
+        disk.power_loss();
+        remove_twins(&disk);
+        disk
+    });
+    let files = |disk: &SimDisk| {
+        Vec::from_iter(disk.files().into_iter().map(|(path, _)| (contents(disk, &path), path)))
+    };
+    assert!(files(&never_written) == files(&zeroed));
+    for disk in [never_written, zeroed] {
+        assert_eq!(open(&disk).last_index(1), 3);
+    }
 }
 
 #[test]
