@@ -4,7 +4,7 @@ use super::{PATIENCE_MS, Run};
 use crate::World;
 use quorate_core::LOG_DIR;
 use quorate_protocol::NodeId;
-use quorate_store::Store;
+use quorate_store::{Disk, Store};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -19,8 +19,19 @@ fn has_segments(world: &World, id: NodeId) -> bool {
     files.iter().any(|(path, _)| path.starts_with(LOG_DIR) && path.ends_with(".log"))
 }
 
+/// A segment that has been deleted, or compacted to no entries, needs none. `size` is what it had without them.
+fn lacks_labels(world: &World, id: NodeId, path: &str, size: u64) -> bool {
+    size_of(world, id, path) == Some(size) && !world.machines[id as usize].disk.has_labels(path)
+}
+
+fn size_of(world: &World, id: NodeId, path: &str) -> Option<u64> {
+    let file = world.machines[id as usize].disk.open(path);
+    file.and_then(|it| it.size()).ok()
+}
+
 impl Run {
     /// No segment is a peer's. So each must be vouched for, and none set aside.
+    /// The stores lose their labels too, and must get them back.
     pub(super) fn prove_vetting(&mut self) {
         let world = &mut self.world;
         let mut nodes = Vec::from_iter(world.ids());
@@ -39,11 +50,19 @@ impl Run {
         });
         let aside = Vec::from_iter(nodes.iter().map(|id| count_files(world, *id, ".log.aside")));
         // A wiped node may have only replicas that never wrote. It has nothing to vet, and leaves no note.
-        let mut empty = Vec::new();
+        let (mut empty, mut unlabelled) = (Vec::new(), Vec::new());
         for &id in &nodes {
             world.kill(id);
             if !has_segments(world, id) {
                 empty.push(id);
+            }
+            let stripped = world.machine(id).disk.strip_labels(LOG_DIR);
+            for path in stripped.expect("the faults are over") {
+                unlabelled.push((
+                    id,
+                    size_of(world, id, &path).expect("it was just written"),
+                    path,
+                ));
             }
             Store::doubt(&world.machine(id).disk, LOG_DIR).expect("the faults are over");
             world.start(id);
@@ -64,6 +83,14 @@ impl Run {
             }
             let now_aside = count_files(world, id, ".log.aside");
             assert_eq!(now_aside, aside, "node {id} has set a sound segment aside");
+        }
+        let deadline = world.now() + PATIENCE_MS;
+        for (id, size, path) in unlabelled {
+            while lacks_labels(world, id, &path, size) {
+                assert!(world.now() < deadline, "node {id} leaves {path} without labels");
+                world.sleep(100);
+            }
+            self.load.client.summary.add("vettings", "labelled", 1);
         }
     }
 }

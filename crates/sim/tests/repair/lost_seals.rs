@@ -1,7 +1,7 @@
 //! Sealed segments that have lost their ends, and have no twins.
 
 use crate::{ALL, Aged};
-use quorate_protocol::{Failure, NodeId, Refusal, Reply, Request};
+use quorate_protocol::{Failure, NodeId, Reply, Request};
 use quorate_sim::Scenario;
 use quorate_store::Disk;
 
@@ -50,10 +50,9 @@ fn so_is_one_in_a_segment_that_has_been_rewritten() {
     cut_four_and_spoil_the_fifth(200_000, Loss::EndOfACopy);
 }
 
-/// Releases before 0.9.0 wrote no labels.
+/// Releases before 0.9.0 wrote no labels, and the scrubber has them added.
 #[test]
-#[should_panic(expected = "open bug B13: ")]
-fn open_bug_b13_so_is_one_in_a_segment_that_an_earlier_release_has_rewritten() {
+fn so_is_one_in_a_segment_that_an_earlier_release_has_rewritten() {
     cut_four_and_spoil_the_fifth(200_000, Loss::EndOfAnUnlabelledCopy);
 }
 
@@ -87,18 +86,16 @@ fn cut_four_and_spoil_the_fifth(settle_ms: u64, loss: Loss) {
         aged.script.world.sleep(settle_ms);
     }
     if loss == Loss::EndOfAnUnlabelledCopy {
+        aged.script.cut_power(&ALL);
+        (1..5).for_each(|node| assert!(!aged.disk(node).strip_labels("log").unwrap().is_empty()));
+        aged.script.start(&ALL);
+        aged.script.world.sleep(settle_ms);
         assert!(matches!(aged.script.insist(0, aged.certificate(id)), Ok(Reply::Certificate(_))));
     }
     aged.script.cut_power(&ALL);
     aged.spoil(0, "log", signature.bare());
     for node in 1..5 {
         let path = aged.cut_after(node, signature.bare(), 5000);
-        if loss == Loss::EndOfAnUnlabelledCopy {
-            let (file, bytes) = (aged.disk(node).open(&path).unwrap(), aged.contents(node, &path));
-            for (at, _) in bytes.windows(4).enumerate().filter(|(_, it)| it == b"QRTL") {
-                file.write_at(at as u64, &[0; 32]).and_then(|()| file.sync()).unwrap();
-            }
-        }
         if loss == Loss::EndHeadAndBatch {
             let file = aged.disk(node).open(&path).unwrap();
             let (bytes, mark) = (aged.contents(node, &path), in_lost_batch.signature.bare());
@@ -110,11 +107,6 @@ fn cut_four_and_spoil_the_fifth(settle_ms: u64, loss: Loss) {
     aged.script.start(&ALL);
     for turn in 0..200 {
         let answer = aged.script.world.call(turn % 5, aged.certificate(id));
-        if loss == Loss::EndOfAnUnlabelledCopy && answer == Err(Refusal::Interrupted.into()) {
-            // The bug takes that one certificate, and no other.
-            aged.assert_all_reads();
-            panic!("open bug B13: an entry that four disks held is called lost");
-        }
         assert!(!matches!(answer, Err(Failure::Refused(_))), "{answer:?}");
         aged.script.world.sleep(100);
     }

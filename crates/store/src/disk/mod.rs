@@ -4,6 +4,7 @@ mod bulk;
 mod real;
 mod real_file;
 mod sim;
+mod unlabelled;
 
 pub use bulk::{BulkReader, write_bulk};
 pub use real::RealDisk;

@@ -1,4 +1,5 @@
-//! Rewrites a sealed segment without its old states and the entries that are no longer kept.
+//! Rewrites a sealed segment without its old states and the entries that are no longer kept, or with
+//! the labels that it lacks.
 
 use super::Rewrite;
 use super::label::LABEL_BYTES;
@@ -17,6 +18,8 @@ pub enum Cause {
     OldStates,
     /// The entries of groups that are gone. The caller has weighed those.
     Desertion,
+    /// Nothing. The segment has no labels, and gets them.
+    Labels,
 }
 
 pub struct Compaction {
@@ -30,6 +33,11 @@ pub struct Compaction {
 impl Compaction {
     pub fn new(segment: u64, kept: Vec<(GroupId, Range<u64>)>, cause: Cause) -> Self {
         Self { segment, kept, cause, rewrite: None }
+    }
+
+    /// Keeps every entry that the seal lists, so the new file stands for the old whatever is trimmed or copied later.
+    pub fn for_labels(segment: u64) -> Self {
+        Self::new(segment, Vec::new(), Cause::Labels)
     }
 
     /// Whether the next step puts the new file in place of the old.
@@ -52,6 +60,9 @@ impl Compaction {
     }
 
     fn plan(&self, sealed: &Sealed) -> Result<Option<Rewrite>, Error> {
+        if let Cause::Labels = self.cause {
+            return Ok(Some(Rewrite::new(self.segment, sealed.ranges())));
+        }
         let (mut ranges, mut bytes) = (Vec::new(), 0);
         for (group, held) in sealed.ranges() {
             let Some((_, kept)) = self.kept.iter().find(|(id, _)| *id == group) else { continue };
@@ -67,7 +78,7 @@ impl Compaction {
         let is_worth_it = match self.cause {
             Cause::Retention => is_most && ranges.len() < sealed.ranges().count(),
             Cause::OldStates => is_most,
-            Cause::Desertion => true,
+            Cause::Desertion | Cause::Labels => true,
         };
         Ok(is_worth_it.then(|| Rewrite::new(self.segment, ranges.into_iter())))
     }

@@ -88,6 +88,11 @@ impl Walk {
         matches!(self.stage, Stage::Batches { .. })
     }
 
+    /// Whether an earlier release has copied or rewritten it, so that only its seal says where its entries lie.
+    pub fn lacks_labels(&self) -> bool {
+        matches!(self.stage, Stage::Entries { has_labels: false, .. })
+    }
+
     /// Checks a little more. At the end it returns the spoilt entries.
     pub fn step(&mut self, dir: &Dir, tally: &mut Tally) -> Result<Option<Vec<Spoilt>>, Error> {
         let (file, tail_end) =

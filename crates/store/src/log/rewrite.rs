@@ -216,6 +216,11 @@ impl Rewrite {
         Self { is_pointless: true, has_looked_for_salvage: true, ..self }
     }
 
+    /// Has the new file written even if no spoilt entry is supplied, for the sake of its labels.
+    pub fn add_labels(&mut self) {
+        self.is_pointless = false;
+    }
+
     /// Whether the new file has this entry, or may yet get it from the old one's batches.
     pub fn may_salvage(&self, group: GroupId, index: u64) -> bool {
         let part = self.parts.get(&group).filter(|it| (it.first_index..it.until).contains(&index));

@@ -61,11 +61,19 @@ impl Inspection {
 
     /// The bytes of each group's entries in what it has checked of a segment.
     pub fn shares(&self) -> impl Iterator<Item = (GroupId, u64)> {
-        let walk = match &self.progress {
-            Progress::Segment { walk, .. } => walk.as_ref(),
+        self.walk().into_iter().flat_map(|walk| &walk.shares).map(|(group, bytes)| (*group, *bytes))
+    }
+
+    /// Whether it is of a segment that has neither batches nor labels.
+    pub fn lacks_labels(&self) -> bool {
+        self.walk().is_some_and(Walk::lacks_labels)
+    }
+
+    fn walk(&self) -> Option<&Walk> {
+        match &self.progress {
+            Progress::Segment { walk, .. } => walk.as_deref(),
             Progress::Frames { .. } => None,
-        };
-        walk.into_iter().flat_map(|walk| &walk.shares).map(|(group, bytes)| (*group, *bytes))
+        }
     }
 
     /// Takes every step.

@@ -7,6 +7,10 @@
 //!
 //! A group that is dropped leaves its entries in every segment. The scrubber reads them all in any case, so it
 //! reports the segments in which such entries take much room. Nothing of that has to outlast a restart.
+//!
+//! The scrubber also reports each segment that a release before 0.9.0 copied or rewrote. Such a segment has no
+//! labels, so its entries would be lost with its seal and its twin. It is rewritten with labels when there is
+//! room to spare. That needs no peer, and the files themselves show how far it has come.
 
 use super::{Background, Store};
 use crate::backfill::FIRST_COPIED_SEGMENT;
@@ -14,7 +18,7 @@ use crate::catalog::Group;
 use crate::files::FileName;
 use crate::garbage::Fence;
 use crate::job::Work;
-use crate::log::{Cause, Compaction};
+use crate::log::{Cause, Compaction, Sealed};
 use crate::repair::STEP_BYTES;
 use crate::{Error, GroupId, unless_damaged};
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +32,8 @@ const PARTS_FOR_THE_GONE: u64 = 8;
 const PARTS_FOR_A_ROLLOVER: u64 = 16;
 /// A segment with this much to free has the scrubber hurry, since the others are likely to have as much.
 const HURRYING_BYTES: u64 = 16 << 20;
+/// An entry's label, and its location in the seal and in the twin.
+const FRAMING_BYTES_PER_ENTRY: u64 = 64;
 const CANDIDATES_PER_CALL: usize = 64;
 
 #[derive(Default)]
@@ -39,6 +45,8 @@ pub(super) struct Compactions {
     deserted: BTreeMap<u64, u64>,
     /// The scrubber hurries until it has finished this many passes.
     pub hurries_until_pass: u64,
+    /// Segments in which the scrubber has found no labels.
+    pub unlabelled: BTreeSet<u64>,
     /// For a store that [sheds states](super::Options::sheds_states): all before this one have been candidates.
     shed_before: u64,
     /// The new file lacks what was trimmed before the fence, so it waits for that to be final.
@@ -90,15 +98,42 @@ impl Store {
     /// One that cannot be rewritten now is reported again in the next pass.
     fn next_deserted(&mut self, tail: u64) -> Option<Compaction> {
         let (&segment, &kept_bytes) = self.compactions.deserted.first_key_value()?;
-        let is_possible = self.free_bytes().is_ok_and(|free| free / 2 > kept_bytes)
-            && !self.is_suspect(FileName::Segment(segment))
-            && self.withheld().all(|(it, _)| it != segment);
+        let is_possible =
+            self.free_bytes().is_ok_and(|free| free / 2 > kept_bytes) && self.may_rewrite(segment);
         if is_possible && is_recent(segment, tail) {
             self.log.roll_over_unless_under_way();
             return None;
         }
         self.compactions.deserted.remove(&segment);
         is_possible.then(|| Compaction::new(segment, self.kept_by_each(segment), Cause::Desertion))
+    }
+
+    /// As with a deserted one, the next pass reports it again if it cannot be rewritten now.
+    fn next_unlabelled(&mut self) -> Option<Compaction> {
+        let tail = self.log.tail()?.0.number();
+        let segment = self.compactions.unlabelled.pop_first()?;
+        let is_possible = self.log.catalog.needs_segment(segment)
+            && self.may_rewrite(segment)
+            && self.has_room_for_labels(segment);
+        if is_possible && segment < FIRST_COPIED_SEGMENT && is_recent(segment, tail) {
+            self.log.roll_over_unless_under_way();
+            return None;
+        }
+        is_possible.then(|| Compaction::for_labels(segment))
+    }
+
+    /// Whether the disk can spare the room for a copy of this segment with labels.
+    pub(super) fn has_room_for_labels(&self, segment: u64) -> bool {
+        let sealed = self.dir.open(FileName::Segment(segment)).and_then(Sealed::open);
+        sealed.is_ok_and(|sealed| {
+            let entries: u64 = sealed.ranges().map(|(_, it)| it.end - it.start).sum();
+            let bytes = sealed.start() + entries * FRAMING_BYTES_PER_ENTRY;
+            self.dir.can_spare(bytes).unwrap_or(false)
+        })
+    }
+
+    fn may_rewrite(&self, segment: u64) -> bool {
+        !self.is_suspect(FileName::Segment(segment)) && self.withheld().all(|(it, _)| it != segment)
     }
 
     fn kept_by_each(&self, segment: u64) -> Vec<(GroupId, Range<u64>)> {
@@ -109,7 +144,7 @@ impl Store {
 
     pub(super) fn place_compaction(&mut self) -> Option<(Background, Work)> {
         if self.compactions.under_way.is_none() {
-            let compaction = self.next_compaction()?;
+            let compaction = self.next_compaction().or_else(|| self.next_unlabelled())?;
             self.compactions.under_way = Some((compaction, self.garbage.fence(self.staged())));
         }
         let is_held = |segment| self.garbage.is_held(FileName::Segment(segment));
@@ -176,6 +211,7 @@ impl Store {
                 self.end_compaction(&compaction);
                 // Nothing waits for it, so a full disk need not hold up the log.
                 match error {
+                    Error::Full if compaction.segment >= FIRST_COPIED_SEGMENT => {}
                     Error::Full => _ = self.compactions.candidates.insert(compaction.segment),
                     error => _ = unless_damaged::<()>(Err(error))?,
                 }

@@ -339,13 +339,24 @@ impl Store {
         if is_scrub {
             self.repairs.scrubber.finish_file();
             self.note_shares(name.number(), inspection.shares());
+            if inspection.lacks_labels() && matches!(finding, Finding::Nothing) {
+                self.compactions.unlabelled.insert(name.number());
+            }
         }
         if self.dir.disowned().contains(&name) {
             self.log.close_sealed_segments();
         }
         if self.inspection(name).is_some()
-            && let Some(repair) = self.plan_repair(name, finding)?
+            && let Some(mut repair) = self.plan_repair(name, finding)?
         {
+            // A spoilt entry may have no good copy anywhere, and the others' labels must not wait for it.
+            if let Repair::Segment { rewrite, .. } = &mut repair
+                && inspection.lacks_labels()
+                && !self.dir.unread.has_file(name)
+                && self.has_room_for_labels(name.number())
+            {
+                rewrite.add_labels();
+            }
             self.call_off_compaction_of(name);
             self.repairs.open.insert(name, repair);
             self.prune_repairs();

@@ -7,6 +7,7 @@ mod damage;
 mod failed_reads;
 mod faults;
 mod index;
+mod labels;
 mod log;
 mod model;
 mod pages;
