@@ -10,6 +10,8 @@
 mod desk;
 #[path = "upgrade/floor.rs"]
 mod floor;
+#[path = "upgrade/labels.rs"]
+mod labels;
 mod ledger;
 #[path = "upgrade/migration.rs"]
 mod migration;

@@ -21,7 +21,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("modes", "paced dozing spaced_syncs stand_ins"),
     ("upgrades", "open finished"),
     ("proofs", "taken"),
-    ("vettings", "alone by_peers beside_a_dead_node"),
+    ("vettings", "alone by_peers beside_a_dead_node labelled"),
     ("unknowns", "Unsettled NotAdmitted"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild Resume Revive"),
     ("orders_amid_faults", "WriteOff Rebuild"),
