@@ -105,7 +105,7 @@ impl Node {
         assert!(node.core.metrics().ready);
         // With no peer to refill it, a store that was set aside would just look empty.
         assert_eq!(
-            desk.ok("LC_ALL=C ls -I owner.copy -I 'id-*' -I spare data"),
+            desk.ok("LC_ALL=C ls -I owner.copy -I 'id-*' -I 'swept*' -I spare data"),
             "log\nowner\nwitness\n"
         );
         node
