@@ -6,14 +6,19 @@
 //! directory counts only if it holds the token that the list names. No date has any say.
 //!
 //! The node renews the token at each start on a directory that counts, and when it has caught up on one
-//! that did not. It does so before it tells any peer anything, in three durable steps:
+//! that did not. It does so before it tells any peer anything, in four durable steps:
 //!
 //! 1. It leaves the [next](Token::next) token in the directory, beside the old one.
 //! 2. It names that token in the list.
 //! 3. It removes the directory's other tokens.
+//! 4. It records that sweep twice: inside a file of a fixed name, and then in the name of another.
 //!
 //! The directory holds the list's token after each step, so a crash at any point changes no verdict. A
 //! start on a directory that does not count renews nothing, so the true disk counts once it is mounted.
+//!
+//! An old copy that is unpacked over the directory brings back its token beside the list's. So does a
+//! crash before step 3, and so does a sync of the newest data onto an old copy. Step 4 tells these apart,
+//! since unpacking overwrites the first record and cannot remove the second.
 
 use quorate_planted::planted;
 use serde::{Deserialize, Serialize};
@@ -22,7 +27,7 @@ use std::collections::BTreeSet;
 /// Names one start of a node on one directory, as `LINE-NUMBER-RANDOM`.
 ///
 /// The line is drawn once for an empty directory, and its copies inherit it. The number counts starts.
-/// Both serve only to explain why a directory does not count. Release 0.9.0 drew just a line.
+/// Neither can make a directory count. Release 0.9.0 drew just a line.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Token(pub String);
 
@@ -74,8 +79,12 @@ pub enum Contents {
 pub struct Found {
     /// Whether it has any data.
     pub contents: Contents,
-    /// It holds more than one only if a renewal was cut short.
+    /// It holds more than one if a renewal was cut short, or if another copy was unpacked over it.
     pub tokens: BTreeSet<Token>,
+    /// Each of these was once its only token.
+    pub swept_for: BTreeSet<Token>,
+    /// The last sweep of the copy whose files were written last, if that can be read.
+    pub last_sweep: Option<Token>,
     /// Release 0.9.0 has since moved the node to a copy of it. That release renewed no token, and left a
     /// mark in the copy instead.
     pub has_missed_a_move: bool,
@@ -98,6 +107,8 @@ pub enum Verdict {
     Another,
     /// The node has since run on a copy of it, or on its original.
     Older,
+    /// An old copy has been unpacked over it.
+    Mixed,
     /// The list names no directory.
     Unlisted,
     /// The list is from before the directory's last start, so it may have missed a later one elsewhere.
@@ -127,6 +138,16 @@ impl Found {
         };
         self.tokens.iter().any(is_named) && !self.has_missed_a_move
     }
+
+    /// Whether another copy's files have been written over those that the list names.
+    ///
+    /// Release 0.9.0 recorded no sweep, so nothing shows whether a copy of its time lies above or below.
+    fn is_mixed(&self, listed: &Listed) -> bool {
+        let Listed::Token(named) = listed else { return false };
+        let is_overwritten = self.last_sweep.as_ref() != Some(named);
+        let mut others = self.tokens.iter().filter(|it| *it != named);
+        self.swept_for.contains(named) && others.any(|it| is_overwritten || it.number() == 0)
+    }
 }
 
 /// Judges a directory by its node's list. An operator's word counts only where the list cannot tell.
@@ -136,6 +157,7 @@ pub fn judge(listed: &Listed, found: &Found) -> Verdict {
         // The first start may have been cut short after it had named the directory.
         (Contents::New, _) if is_named || *listed == Listed::NeverRan => Verdict::First,
         (Contents::New | Contents::Lost, _) => Verdict::Empty,
+        (Contents::Ledgers, _) if found.is_mixed(listed) => Verdict::Mixed,
         (Contents::Ledgers, _) if is_named || planted!("any-directory-counts") => Verdict::Own,
         (Contents::Ledgers, Listed::NeverRan) => Verdict::ListIsUnused,
         (Contents::Ledgers, Listed::Nothing) => Verdict::Unlisted,
@@ -176,6 +198,15 @@ mod tests {
             (named("a-5-x"), Ledgers, "a-5-x", [Own; 2]),
             (named("a-5-x"), Ledgers, "a-5-x a-6-y", [Own; 2]),
             (named("a-6-y"), Ledgers, "a-5-x a-6-y", [Own; 2]),
+            (named("a-5-x"), Ledgers, "a-5-x a-6-y / a-5-x", [Own; 2]),
+            (named("a-6-y"), Ledgers, "a-5-x a-6-y / a-5-x", [Own; 2]),
+            (named("a-6-y"), Ledgers, "a-6-y / a-5-x a-6-y", [Own; 2]),
+            (named("a-6-y"), Ledgers, "a-5-x a-6-y / a-5-x a-6-y", [Own; 2]),
+            (named("a-7-z"), Ledgers, "a-5-x a-6-y a-7-z / a-5-x a-6-y", [Own; 2]),
+            (named("a-6-y"), Ledgers, "a-6-y / a-6-y unreadable", [Own; 2]),
+            (named("a-6-y"), Ledgers, "a-5-x a-6-y / a-6-y a-5-x", [Mixed; 2]),
+            (named("a-1-x"), Ledgers, "a-1-x b-9-y / a-1-x b-9-y", [Mixed; 2]),
+            (named("a-1-x"), Ledgers, "a a-1-x / a-1-x", [Mixed; 2]),
             (named("a"), Ledgers, "a", [Own; 2]),
             (named("a"), Ledgers, "a a-1-x", [Own; 2]),
             (named("a"), Ledgers, "a unmoved", [Older; 2]),
@@ -192,8 +223,19 @@ mod tests {
             (Listed::Nothing, Ledgers, "", [Unlisted, Trusted]),
             (Listed::NeverRan, Ledgers, "a-5-x", [ListIsUnused, Trusted]),
         ] {
-            let (has_missed_a_move, tokens) = (held.ends_with(" unmoved"), tokens(held));
-            let found = Found { contents, tokens, has_missed_a_move, is_trusted: false };
+            // The marks of sweeps follow the slash, and the one that was written last ends the line.
+            let (names, marks) = held.split_once('/').unwrap_or((held, ""));
+            let (tokens, swept_for) = (tokens(names), tokens(marks));
+            let last_sweep = marks.split_whitespace().last().map(|it| Token(it.into()));
+            let has_missed_a_move = held.ends_with(" unmoved");
+            let found = Found {
+                contents,
+                tokens,
+                swept_for,
+                last_sweep,
+                has_missed_a_move,
+                is_trusted: false,
+            };
             let verdict = |is_trusted| judge(&listed, &Found { is_trusted, ..found.clone() });
             assert_eq!([false, true].map(verdict), verdicts, "{listed:?}, {contents:?}, {held:?}");
         }

@@ -21,6 +21,10 @@ const BLANK: &str = "blank";
 const NEW: &str = "new";
 /// Begins the name of an empty file, which ends in a [`Token`]. A name needs no free block, and no read that could fail.
 const TOKEN: &str = "id-";
+/// Begins the name of an empty file, which ends in a token that was once the directory's only one.
+const SWEPT: &str = "swept-";
+/// Holds the last such token. A copy that is unpacked over the directory overwrites it.
+const LAST_SWEEP: &str = "swept";
 /// Begins the name of an empty file that release 0.9.0 left in a directory to which its node had been moved.
 const MOVED: &str = "moved-";
 /// Holds an operator's word that this is the node's own directory, as the number of the node's last start.
@@ -103,10 +107,23 @@ pub fn contents(dir: &Path) -> Result<Contents> {
 }
 
 pub fn tokens(dir: &Path) -> Result<BTreeSet<Token>> {
+    tokens_after(TOKEN, dir)
+}
+
+pub fn swept_for(dir: &Path) -> Result<BTreeSet<Token>> {
+    tokens_after(SWEPT, dir)
+}
+
+/// A file that cannot be read vouches for nothing, and must not keep a node from starting.
+pub fn last_sweep(dir: &Path) -> Option<Token> {
+    fs::read_to_string(dir.join(LAST_SWEEP)).ok().map(Token)
+}
+
+fn tokens_after(prefix: &str, dir: &Path) -> Result<BTreeSet<Token>> {
     let names = if exists(dir)? { names_in(dir)? } else { Vec::new() };
     Ok(names
         .iter()
-        .filter_map(|it| Some(Token(it.to_str()?.strip_prefix(TOKEN)?.into())))
+        .filter_map(|it| Some(Token(it.to_str()?.strip_prefix(prefix)?.into())))
         .collect())
 }
 
@@ -125,6 +142,14 @@ pub fn remove_other_tokens(dir: &Path, kept: &Token) -> Result<()> {
         .filter_map(|it| it.to_str())
         .filter(is_other)
         .try_for_each(|it| remove_mark(dir, it))
+}
+
+/// Records that `kept` is the directory's only token. The others must be durably gone.
+pub fn mark_swept(dir: &Path, kept: &Token) -> Result<()> {
+    let name = |token: &Token| format!("{SWEPT}{}", token.0);
+    private::write(&dir.join(LAST_SWEEP), &kept.0)?;
+    private::write(&dir.join(name(kept)), "")?;
+    swept_for(dir)?.iter().filter(|it| *it != kept).try_for_each(|it| remove_mark(dir, &name(it)))
 }
 
 /// Whether it holds the mark that release 0.9.0 made of this number and label.

@@ -56,6 +56,7 @@ fn code(verdict: Verdict) -> &'static str {
         Verdict::Empty => "empty",
         Verdict::Another => "another",
         Verdict::Older => "older",
+        Verdict::Mixed => "mixed",
         Verdict::Unlisted => "unlisted",
         Verdict::ListIsOlder => "list_is_older",
         Verdict::ListIsUnused => "list_is_unused",
@@ -70,6 +71,9 @@ pub fn reason(verdict: Verdict) -> &'static str {
         Verdict::Empty => "The directory has no data, or the node has yet to catch up on it.",
         Verdict::Another => "The node has since caught up on another directory.",
         Verdict::Older => "The node has since run on a newer copy of this directory.",
+        Verdict::Mixed => {
+            "The directory holds a token that the node had removed, so it has been mixed with an old copy."
+        }
         Verdict::Unlisted => {
             "The node cannot tell this directory from an old copy, since its list of peers is missing, is damaged or names none."
         }
@@ -92,6 +96,11 @@ pub fn next_step(verdict: Verdict) -> String {
             "If its disk is not mounted, stop the node and mount it. If it last ran without that disk, \
              its newest data lies under the mount point. {REFILL} {WAITS}, and the newest data is gone, \
              restore a backup, or accept the loss with `quorate node --config FILE --accept-empty`."
+        ),
+        Verdict::Mixed => format!(
+            "If its disk is not mounted, stop the node and mount it. If you have a whole copy from its \
+             last stop, put that in an empty directory in place of this one. {REFILL} {WAITS}, restore a backup, or accept the loss \
+             with `quorate node --config FILE --accept-empty`."
         ),
         Verdict::Unlisted | Verdict::ListIsOlder => format!(
             "If its disk is not mounted, stop the node and mount it. {REFILL} {WAITS}, find the directory on \

@@ -103,6 +103,8 @@ pub fn examine(known: &KnownPeers, dir: &Path) -> Result<Found> {
     Ok(Found {
         contents: data_dir::contents(dir)?,
         tokens: data_dir::tokens(dir)?,
+        swept_for: data_dir::swept_for(dir)?,
+        last_sweep: data_dir::last_sweep(dir),
         has_missed_a_move,
         is_trusted: data_dir::is_trusted(dir, known.last_start)?,
     })
@@ -114,9 +116,10 @@ fn draw(note: &Note, dir: &Path) -> Result<Token> {
     data_dir::leave_token(dir, &token).map(|()| token)
 }
 
-/// The last step of a renewal. A token that stays does no harm, since no list names it.
+/// The last two steps of a renewal. A token that stays does no harm, since no list names it.
 fn sweep(dir: &Path, kept: &Token) {
-    if let Err(error) = data_dir::remove_other_tokens(dir, kept) {
+    let removed = data_dir::remove_other_tokens(dir, kept);
+    if let Err(error) = removed.and_then(|()| data_dir::mark_swept(dir, kept)) {
         warn!("{error:#}");
     }
 }

@@ -77,7 +77,8 @@ impl Home {
         known.disk.name(Some(token.clone()));
         known.disk.has_started = true;
         (steps > 1).then(|| known.save(&self.list()).unwrap());
-        (steps > 2).then(|| sweep(&dir, &token));
+        (steps > 2).then(|| data_dir::remove_other_tokens(&dir, &token).unwrap());
+        (steps > 3).then(|| sweep(&dir, &token));
     }
 
     /// Puts these fields into the list.
@@ -91,7 +92,7 @@ impl Home {
 
 #[test]
 fn a_crash_at_any_step_of_a_renewal_leaves_the_disk_counting_and_its_original_not() {
-    for (first, second) in (1..=3).flat_map(|first| (1..=3).map(move |second| (first, second))) {
+    for (first, second) in (1..=4).flat_map(|first| (1..=4).map(move |second| (first, second))) {
         let home = Home::started();
         home.crash_in_renewal("disk", first);
         assert_eq!(home.verdict("disk"), Verdict::Own);
@@ -106,7 +107,7 @@ fn a_crash_at_any_step_of_a_renewal_leaves_the_disk_counting_and_its_original_no
 
 #[test]
 fn a_first_start_that_is_cut_short_is_a_first_start_again() {
-    for steps in 1..=3 {
+    for steps in 1..=4 {
         let home = Home::new();
         home.copy("disk", "mount-point");
         home.crash_in_renewal("disk", steps);
@@ -165,6 +166,36 @@ async fn a_directory_counts_once_the_node_has_caught_up_on_it_and_the_last_does_
     let saved = keep_saved(home.list(), known.subscribe());
     note_caught_up(&home.at("mount-point"), &known, &saved).await.unwrap();
     assert_eq!(["mount-point", "disk"].map(|it| home.start(it)), [Verdict::Own, Verdict::Another]);
+}
+
+#[tokio::test]
+async fn an_old_copy_that_is_unpacked_over_the_disk_does_not_count_until_the_node_has_caught_up() {
+    let home = Home::started();
+    home.copy("disk", "old");
+    home.start("disk");
+    home.copy("disk", "newest");
+    home.copy("old/.", "disk");
+    data_dir::mark_trusted(&home.at("disk"), home.known().last_start).unwrap();
+    assert_eq!(["disk"; 2].map(|it| home.start(it)), [Verdict::Mixed; 2]);
+    assert_eq!(home.verdict("newest"), Verdict::Own);
+    let known = watch::Sender::new(home.known());
+    let saved = keep_saved(home.list(), known.subscribe());
+    note_caught_up(&home.at("disk"), &known, &saved).await.unwrap();
+    assert_eq!(["disk", "newest"].map(|it| home.start(it)), [Verdict::Own, Verdict::Older]);
+    assert_eq!(data_dir::swept_for(&home.at("disk")).unwrap().len(), 1);
+}
+
+#[test]
+fn the_newest_data_counts_if_it_is_unpacked_over_an_old_copy_whenever_the_node_then_crashes() {
+    for steps in 1..=4 {
+        let home = Home::started();
+        home.copy("disk", "old");
+        home.start("disk");
+        home.copy("disk/.", "old");
+        assert_eq!(home.verdict("old"), Verdict::Own);
+        home.crash_in_renewal("old", steps);
+        assert_eq!(["old", "disk"].map(|it| home.start(it)), [Verdict::Own, Verdict::Older]);
+    }
 }
 
 /// That release drew one id, which copies shared, and left a mark in the copy to which a node had moved.

@@ -360,6 +360,34 @@ fn copies_from_before_the_last_start_wait_and_no_word_makes_them_count() {
     assert_eq!(["data", "disk"].map(|it| network.inspect(0, it)["counts"] == true), [true, false]);
 }
 
+/// `tar x` does the same, and so does `rsync` without `--delete`.
+#[test]
+fn an_old_copy_that_is_unpacked_over_the_disk_undoes_no_rotation() {
+    let network = Network::up(3, 3);
+    let copy = |id, from, to| run("cp", &["-a", from, to], &network.beside_data(id, ""));
+    let mut committees = network.found_committees();
+    network.kill(0..3);
+    (0..3).for_each(|id| _ = copy(id, "data", "old"));
+    network.heal();
+    committees.iter_mut().for_each(|it| it.may_sign_anew = true);
+    network.work(&mut committees);
+    network.kill(0..3);
+    for id in 0..3 {
+        copy(id, "data", "disk");
+        copy(id, "old/.", "data");
+        assert_eq!(network.inspect(id, "data")["verdict"], "mixed");
+    }
+    network.start_and_wait_for_an_operator(&committees);
+    assert!(network.refusal(0, "--trust-disk").contains("mixed with an old copy"));
+
+    // One mixed disk of three catches up by itself.
+    network.kill(0..3);
+    (1..3).for_each(|id| network.swap_data(id, "disk", "mixed"));
+    network.heal();
+    network.check(&committees);
+    assert_eq!(network.inspect(0, "data")["verdict"], "own");
+}
+
 /// The two executions of a false `--trust-disk` in `docs/promises.md`.
 #[test]
 fn with_no_list_a_true_word_and_a_false_one_leave_the_nodes_the_same_files() {

@@ -21,7 +21,14 @@ pub(super) struct Mounts {
 
 fn directory(contents: Contents, token: Option<Token>) -> Found {
     let tokens = token.into_iter().collect();
-    Found { contents, tokens, has_missed_a_move: false, is_trusted: false }
+    Found {
+        contents,
+        tokens,
+        swept_for: [].into(),
+        last_sweep: None,
+        has_missed_a_move: false,
+        is_trusted: false,
+    }
 }
 
 impl Mounts {
@@ -82,6 +89,8 @@ impl Mounts {
         }
         if steps > 2 {
             self.shown.tokens.retain(|it| *it == self.named);
+            self.shown.swept_for = self.shown.tokens.clone();
+            self.shown.last_sweep = Some(self.named.clone());
         }
     }
 }
