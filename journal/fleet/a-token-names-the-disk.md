@@ -54,6 +54,24 @@ Another model attacked the design before it was built, and found no crash that l
 
 One window is left on the safe side. Release 0.9.0 reads only a directory's first token. If a start crashes between naming the new token and removing the old, and 0.9.0 runs next, that node counts as empty and catches up. One start of this release also mends it.
 
+## An old copy that is unpacked over the disk
+
+[A tester found](../testing/trying-the-token-and-the-timelines.md#what-was-found) that `cp -a old/. data/` leaves the list's token in place, so the directory counted and a revocation was undone.
+Three histories leave the same two tokens: that one, a crash before the old token is removed, and a sync of the newest data onto an old disk (M105). Only the first must not count.
+
+| Option | Verdict |
+|---|---|
+| Refuse any directory with a token below the list's | A crash between the second and third steps would lose the directory |
+| Record that the sweep ended, in the list or in a file's name, and refuse a token that comes back | This was my first design. It cannot tell which copy was written last, so it brings M105 back. I saw that only on reading M105's test |
+| Record the token inside a file of a fixed name | An old record is also what a crash before that write leaves |
+| **Record it in both** | Chosen. A fourth step writes the token into `swept`, and then leaves the empty file `swept-TOKEN`. Unpacking overwrites the first and cannot remove the second |
+
+The verdict is `mixed` if the list's token has its mark, another token lies beside it, and `swept` names anything else. No crash leaves that state, since the mark is made after `swept` is written, and `swept` next changes only after the list has.
+A copy from 0.9.0 has no such file, so nothing shows which was written last. Its token beside the mark is therefore always `mixed`. That is safe, but it makes a sync of new data onto a disk that 0.9.0 last used count as empty. A start takes three more synced changes, and no level is needed.
+
+Four cases still pass. The copy is from the same run, or only its subfolders are unpacked. A crash or a full disk left the fourth step undone, which the next start mends. Or the list is lost too, and the operator gives a false word.
+Tests on real files and real nodes show both directions. The simulator keeps the marks through its crashes, but draws no unpacking.
+
 ## A false word has no fix
 
 With no list, a node has the same files whether `--trust-disk` is true or not. In one execution the fleet stops, the lists are lost, and the word is given for its only disks, so it must start. In the other, the fleet went on from copies of those disks, and the word is given for the originals.

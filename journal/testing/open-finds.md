@@ -22,8 +22,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ## Seen, but with no test
 
-- **An old copy that is unpacked over a node's data counts as its disk,** and can undo a revocation. The directory then has two tokens. [It was seen on real processes](trying-the-token-and-the-timelines.md#what-was-found).
-- **A copy of a running fleet can win over its original with no `FORKED`,** if the original has not restarted since and their disks are then mixed. That undoes the original's rotations, as in 0.9.0. [It was seen on real processes](trying-the-token-and-the-timelines.md#what-was-found).
+- An old copy that is unpacked over a node's data [still counts in four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk), by reading. No seed draws an unpacking.
 - By reading, the page can break a payload's line inside an amount (V7).
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.
 - In the simulator, opens with references wait for a rotation after a salvage, so a committee that cannot rotate never gets those back.

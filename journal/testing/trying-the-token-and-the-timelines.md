@@ -12,7 +12,7 @@ Old subfolders under the present token pass too, but they leave no such trace.
 **A copy of a fleet can win over its original with no choice by the operator.** Take five nodes with three replicas, and copy them while they run. The original removes a key, and stops. The copy is started apart, as in a drill, and removes another. Then start three nodes of the original with two of the copy. The status says `healthy`, and not `FORKED`. The copy's epoch 2 is live, so the key that the original had removed has its seat again.
 Release 0.9.0 does the same, and so do both if the original runs for 12 s more. By the witness's notes, a timeline is told apart only by its first generation, and the original never began one. Once it had restarted, the status did say `FORKED`. The promise that a disk of the abandoned time never wins by itself thus fails if the copy is the abandoned side.
 
-Both are in the [open finds](open-finds.md), and have no test yet.
+The first [has since been mended](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk). The second is V31 in the [known issues](../../docs/known-issues.md), and no cure has been tried. A script of the simulator shows it: `a_copy_of_a_running_fleet_does_not_win_over_its_original_by_itself`.
 
 ## What held
 
