@@ -52,7 +52,11 @@ We also thought of keeping such a batch and fetching its entries. That works onl
 **Tests.** `damage_to_the_last_batch_of_a_store_without_twins_is_noticed` was expected to fail. The test before it had demanded that such a batch be dropped. It now demands the refusal, twice, and then follows the advice.
 
 **Cost.** A node of 0.3.0 whose last write was torn by a power cut must be started once on that release, or have its file cut. So must any node that loses its open segment's twin and has a torn write too.
-A last batch that has become all zeros, with no twin, still reads as a disk that was rolled back. `so_is_a_last_batch_that_has_become_zeros` is expected to fail.
+A last batch that has become all zeros, with no twin, still reads as a disk that was rolled back. That is now [past the bounds](../../../docs/promises.md#others).
+
+A second model checked the argument. The refusal above works because a torn batch leaves a trace. Zeros leave none, so a store that refused them would refuse every sound store without a twin.
+A peer cannot tell either, since an acknowledgement is kept only in the leader's memory, and no migration can record what was gone before it ran.
+`without_twins_a_last_batch_of_zeros_is_the_same_as_one_that_was_never_written` runs both executions and compares every file. It replaces a test that was expected to fail, and that built only the second.
 
 ## A wrong guess
 

@@ -32,8 +32,8 @@ Labels need no level. Every release finds entries by the seal alone, and rewritt
 
 **Cost.** 32 bytes for each entry of such a segment, and one more small read for each in the scrubber's pass.
 
-**Left.** The segments that an earlier release has copied or rewritten have no labels. Once their seal and twin are both gone, no byte on that disk can show an entry of theirs to be intact.
-`open_bug_b13_so_is_one_in_a_segment_that_an_earlier_release_has_rewritten` is expected to fail. It erases the labels. It counts as this bug only if that one certificate read before the cuts, reads `interrupted` after them, and every other still reads.
+**Left in 0.9.0,** and [since fixed](../labelling-old-segments.md). The segments that an earlier release has copied or rewritten have no labels. Once their seal and twin are both gone, no byte on that disk can show an entry of theirs to be intact.
+`open_bug_b13_so_is_one_in_a_segment_that_an_earlier_release_has_rewritten` was expected to fail. It erased the labels. It counted as this bug only if that one certificate read before the cuts, reads `interrupted` after them, and every other still reads.
 
 A model read the code for two cures, and built neither.
 

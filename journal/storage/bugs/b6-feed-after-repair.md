@@ -22,4 +22,8 @@ At level 7 the state notes, for each cohort of checkpoints, the last outcome bef
 `nor_does_it_excuse_the_oldest_outcome_that_it_keeps` was expected to fail. The cost is two numbers for each cohort. What was archived below level 7 is judged as before, until the retention takes it.
 
 The first version took a store that does not say how far it has trimmed for one that has trimmed nothing. `no_layout_of_the_archive_hides_an_outcome_or_a_gap` caught that.
-`nor_one_that_was_archived_below_level_7` is expected to fail.
+
+What was archived below level 7 is [past the bounds](../../../docs/promises.md#others), and `below_level_7_the_loss_of_the_oldest_outcome_reads_like_its_retention` shows both executions.
+A second model read that entry, and found it true but weaker than its neighbours. The test shows that the two answers name the same cause, and not that the two disks are equal.
+They need not be: the log outlasts the archive, so a replay from the base checkpoint might number the outcomes again. Nobody has tried that. The case is kept by choice, since the gap is reported either way and the case ends by itself.
+The entry had also said "damage". Damage fails a checksum and is repaired, whereas the test removes a row from a sound part. The entry now says both things.
