@@ -41,6 +41,14 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - The reports of some early testers were lost. M7 and M10 are among their finds, and nobody can now say what those were, or whether they are fixed. No tester's script for a bug whose id begins with M is kept, so only the project's own tests show those fixes.
 - With its index out of the cache, a shard took only 5,700 to 6,400 of 8,000 opens a second on one machine, and all on another (V14). A start and a backup with nothing new still grow with the number of files. [The journal](../storage/costs-that-grew-with-age.md) has the figures.
 
+### Holds
+
+[A trial on real processes](holds-and-aged-stores-on-real-processes.md) found these. None pays what should be held. Each begins with a committee of `a`, `b`, `c` and `d` that has an approval by `a` and `d`.
+
+- **The removal of a reported key is given the wrong cause.** Run `key revoke c.pub --freeze -k a.key`, and then a rotation with `--remove c`. `committee show` says that "a revocation is unfinished", and the executor that the committee "is waiting to revoke a key", although no quorum approved one. Their remedy is right. `decision wait` and `verify --approved` name three possible causes and no remedy, for this hold and for those of a revocation or a restore.
+- **An honest key that left in a freeze under 0.9.0 is now held, and nothing names its committee beforehand.** On 0.9.0, rotate with `--revoke` of a fifth key, `--freeze`, `--remove d --routine` and `--unfreeze`. That release's `decision wait` exits with 0, and this one's with 11, as the changelog says. But neither the review of `finish-upgrade` nor `committee show` mentions it, and `--pardon d.pub` executes and changes nothing. Only an executor can release such an approval.
+- **`committee show` is silent about a hold that the witnesses cannot tell.** Under a time lock, approve and veto a revocation of 70 keys, and stop all the shard's replicas. The API says `unknown`, and payers rightly exit with 6, but the command prints no line about the approvals. The API also says `unknown` after all 70 are pardoned.
+
 ## Known only from reading
 
 - Dates still judge a rotation after a backup by a release before 0.8.0.
