@@ -57,3 +57,12 @@ The client core passes cursors on whole, so Rust and TypeScript needed no change
 Python and TypeScript each show on a real node that the hash is sent, and that the watch recovers.
 
 **Cost.** Four bytes for each kept event, and four multiplications, which were not measured. A program that changes a cursor's `sequence` by hand must drop its `hash`.
+
+## A list trusted a date that resumed machines had settled
+
+Seed 18 of the simulator's readers found this once other changes had moved its schedule. The fault was older than those changes.
+If a reader has seen a later term than the shard's log reached, a list begins at the last date that this log settled. A disk that is put back cannot have settled an overwritten tail, but a leader that resumes with its memory commits that tail and settles it.
+The hashes differed, but they were compared only through the archived outcomes. So the list told of a loss, and began 1 ms after a decision that the reader had never seen.
+
+Now the hashes must also agree through the last outcome of any item that the date would pass over, and otherwise the whole generation is listed. `rules/lineage.rs` has the case.
+Never to trust the settled date would be simpler, but then every rollback across an election would list a whole generation. The price of that choice is that a list can still pass over an item of such a tail if no outcome that both branches number differs, for example if the item has only opened. This limit was found by reading, and has no test.

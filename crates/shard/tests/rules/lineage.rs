@@ -87,6 +87,24 @@ fn a_reader_is_given_a_deposed_leaders_tail_that_a_rollback_brings_back() {
 }
 
 #[test]
+fn a_list_has_an_overwritten_tail_that_resumed_machines_went_on_to_settle() {
+    let [mut live, mut resumed] = copies();
+    let unseen = approve(&mut resumed);
+    let opened_ms = resumed.now;
+    resumed.wait(100);
+    let mut draft = resumed.draft([].into_iter());
+    draft.settle(resumed.now);
+    resumed.log(draft);
+    live.state.apply_election(EntryId { term: 2, index: 0 }, Election::Ordinary);
+    live.wait(5000);
+    approve(&mut live);
+    resumed.now += 9000;
+    recover(&mut resumed, 3);
+    let since = locate(&mut resumed, live.state.bookmark());
+    assert!(since.from_ms <= opened_ms && since.is_new(&unseen, opened_ms), "{since:?}");
+}
+
+#[test]
 fn a_reader_starts_over_on_a_shard_that_is_behind_it_in_the_same_generation() {
     let [mut wiped, mut founded_again] = copies();
     approve(&mut wiped);

@@ -107,7 +107,8 @@ impl Search<'_> {
 
 impl ShardState {
     pub(super) fn resume(&self, bookmark: &Bookmark) -> Resumption {
-        let (believed, agreement) = self.check(bookmark);
+        let (believed, at) = self.resume_within(bookmark, OutcomeNumber::MAX);
+        let agreement = self.agreement(&bookmark.trail.strand.ladder, at, believed.number);
         let back_to = |number| Resumption {
             gap: Some(GapCause::Loss),
             ..self.resume_within(bookmark, number).0
@@ -115,13 +116,6 @@ impl ShardState {
         let Agreement { through, unchecked, floor, .. } = agreement;
         let unless = unchecked.map(|rung| (rung, back_to(floor).into()));
         Resumption { unless, ..if through < believed.number { back_to(through) } else { believed } }
-    }
-
-    /// What the lineage says of a bookmark, and how much of that its hashes bear out.
-    fn check(&self, bookmark: &Bookmark) -> (Resumption, Agreement) {
-        let (believed, at) = self.resume_within(bookmark, OutcomeNumber::MAX);
-        let agreement = self.agreement(&bookmark.trail.strand.ladder, at, believed.number);
-        (believed, agreement)
     }
 
     /// For a reader that shares no outcome after `most`. Also returns the last row that it knows.
@@ -167,14 +161,39 @@ impl ShardState {
 
     /// Where to list from, for all that has opened since `bookmark`.
     pub(in crate::state) fn locate(&self, bookmark: &Bookmark) -> Answering {
-        let (believed, Agreement { through, unchecked, has_parted, .. }) = self.check(bookmark);
+        let (believed, at) = self.resume_within(bookmark, OutcomeNumber::MAX);
+        let claimed = self.last_passed_over(bookmark, believed.number);
+        let Agreement { through, unchecked, has_parted, .. } =
+            self.agreement(&bookmark.trail.strand.ladder, at, claimed);
         let page = Page {
-            located: self.located(bookmark, has_parted && through < believed.number),
+            located: self.located(bookmark, has_parted && through < claimed),
             unless: unchecked.map(|rung| (rung, self.shelf(), self.located(bookmark, true))),
             recall: self.recall(),
             trims: self.known_trims(),
         };
         self.hand_to_reader(super::Page::Located(page.into()), 0)
+    }
+
+    /// How far the hashes must agree before a list may pass over what opened before the shared date.
+    ///
+    /// That is past the `shared` outcomes if the reader has seen a later term. The date is then the
+    /// last that this log settled, and machines that resume with their memory can settle a tail that
+    /// the reader's branch overwrote.
+    fn last_passed_over(&self, bookmark: &Bookmark, shared: OutcomeNumber) -> OutcomeNumber {
+        let Some(Fork { at, position, .. }) = Search { state: self, bookmark }.fork() else {
+            return shared;
+        };
+        let row = self.row(at);
+        let (last, shared_ms) =
+            (row.reached(position.number), row.shared_ms(position.term, position.time_ms));
+        let Some(rows) = self.ended.rows_after(shared).filter(|_| shared < last) else {
+            // The dates of outcomes that have left memory are not at hand, so all are checked.
+            return shared.max(last);
+        };
+        rows.take_while(|(number, _)| *number <= last)
+            .filter(|(_, it)| it.decode().is_ok_and(|it| it.opened_ms < shared_ms))
+            .last()
+            .map_or(shared, |(number, _)| number)
     }
 
     /// Hashes do not say when two histories have parted, so then all of that generation may be new.
