@@ -66,3 +66,23 @@ Two things that were nearly missed:
 
 The retention is in the roster, since that is already versioned, ordered by vote and held by every node. The price is that changing
 it takes every shard through a change of witnesses.
+
+## A dozing shard lost a tenth of its age
+
+`a_shard_under_a_retention_dozes_and_its_history_still_ages` wants 540 s of age after about 612 s. At 0d661e09 it got 533 s, and six of seeds 1 to 8 failed. The suspects were the changes since
+its last pass: recorded holds, a cursor's hash, and shared moments for recording outcomes. None was bisected, since the trace showed a fault in code that they do not touch, and five seeds had failed before them.
+
+A trace of every slice showed no outage, but runs of slices of 500 ms that counted for 0 to 2 ms. A slice ended, and the next began, as soon as any quorum's clocks were fresh. In a doze each follower answers once in a
+slice. So a slice could begin with the readings of followers A and B, and end on the answers of C and D. It then compared A's and B's readings with themselves. The error only kept history for longer. Time locks were not affected, since a shard does not doze while one runs.
+
+Now a slice in a doze waits until a quorum of the clocks that it began with is fresh, or until it counts as an outage.
+
+| Age over seeds 1 to 8 | Before | After |
+|---|---|---|
+| Links of 1 ms | 514 to 556 s | 590 to 592 s |
+| Links of 40 ms | 556 to 570 s | 589 to 607 s |
+
+What is still missing includes the step under way, of up to 38 s. The test keeps its limits and its seed, and `it_ages_in_whatever_order_its_followers_answer` runs seeds 2 to 8.
+
+Two other cures were not built. To carry an old reading forward by the leader's own clock would let one machine lengthen a span. To wait in a shard that is awake too would turn a follower's death into
+an outage for time locks, and readings there are a heartbeat of 100 ms old at most.

@@ -77,21 +77,32 @@ fn a_leader_whose_link_slows_in_a_doze_is_replaced_although_a_request_wakes_it()
     }
 }
 
+fn dozes_and_ages(seed: u64, latency_ms: u64) {
+    let retention_ms = Some(3_600_000);
+    let scenario = Scenario { retention_ms, latency_ms, ..Scenario::calm(5, 5, 1) };
+    let mut script = Script::seeded(scenario, seed);
+    script.world.sleep(12_000);
+    let mut dozed_s = 0;
+    for _ in 0..600 {
+        script.world.sleep(1000);
+        dozed_s += u32::from(script.world.metrics(0).unwrap().dozing);
+    }
+    let age_ms = script.world.core(0).unwrap().age_ms(0).unwrap();
+    println!("seed {seed}: it dozed for {dozed_s} s of 600, and aged by {age_ms} ms");
+    assert!(dozed_s > 540 && (540_000..=script.world.now()).contains(&age_ms));
+}
+
 #[test]
 fn a_shard_under_a_retention_dozes_and_its_history_still_ages() {
     for latency_ms in [1, 40] {
-        let retention_ms = Some(3_600_000);
-        let mut script =
-            Script::new(Scenario { retention_ms, latency_ms, ..Scenario::calm(5, 5, 1) });
-        script.world.sleep(12_000);
-        let mut dozed_s = 0;
-        for _ in 0..600 {
-            script.world.sleep(1000);
-            dozed_s += u32::from(script.world.metrics(0).unwrap().dozing);
-        }
-        let age_ms = script.world.core(0).unwrap().age_ms(0).unwrap();
-        println!("it dozed for {dozed_s} s of 600, and aged by {age_ms} ms");
-        assert!(dozed_s > 540 && (540_000..=script.world.now()).contains(&age_ms));
+        dozes_and_ages(1, latency_ms);
+    }
+}
+
+#[test]
+fn it_ages_in_whatever_order_its_followers_answer() {
+    for seed in 2..=8 {
+        dozes_and_ages(seed, 1);
     }
 }
 

@@ -79,6 +79,13 @@ impl Slice {
             && gate.witnessed().length >= self.ledger_length
             && (cx.has_read_since(read, self.span.began_at) || planted!("lock-runs-while-cut-off"))
             && shard.knows_the_time(cx)
+            && !self.awaits_clocks(cx, shard)
+    }
+
+    /// In a doze each follower is heard only once in a slice. If the slice ended on the answers of another
+    /// quorum than the one it began with, it would compare a reading with itself, and count for nothing.
+    fn awaits_clocks(&self, cx: &Context<'_>, shard: &Replicated) -> bool {
+        shard.raft.is_dozing() && !self.span.is_up_to_date(cx, shard) && !self.has_met_outage(cx)
     }
 
     fn has_met_outage(&self, cx: &Context<'_>) -> bool {
