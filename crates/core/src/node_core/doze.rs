@@ -33,8 +33,11 @@ impl Core {
     ///
     /// Say that a leader's link slows by 700 ms just after a heartbeat, and a request wakes it. Its
     /// followers hear it within their longer timeout, and would keep it until it found itself slow.
+    ///
+    /// A starved follower reads every frame late, and would be [patient](crate::patience) if it were awake.
     pub(super) fn dozing_under_a_late_leader(&self, leader: NodeId) -> Vec<ShardId> {
-        if self.host.peers.lateness_ms(leader) < LATE_MS {
+        let stretch = self.host.patience.stretch(self.host.clock());
+        if self.host.peers.lateness_ms(leader) < LATE_MS * u64::from(stretch) {
             return Vec::new();
         }
         let dozing = self.shards.iter().filter(|(_, it)| it.raft().is_dozing());
