@@ -81,3 +81,18 @@ The simulator's seeds also starve one node or all, amid their other faults.
 
 The changed timing broke `a_move_of_which_no_survivor_has_a_log_is_a_loss`, which had passed by luck. The loss showed only if a frame from before the power cut made a wiped newcomer start an empty replica.
 That failed in 3 seeds of 20, and the shard could then never be rebuilt. A survivor with no replica now counts as one with an empty log, and the test runs all 20.
+
+## A limit that the stretch had missed
+
+`a_starved_fleet_only_slows_down` failed during the work on 0.10.0, with 14 elections where it allows 8. We first suspected the new records in the ledger. A trace showed an older fault, which 0.9.0 has too.
+A dozing follower gives up its leader when a frame comes 500 ms late, and that limit was not stretched. A starved follower reads its frames late itself, so it gave up a sound leader again and again.
+The test had passed because most boots end before the shards have dozed for long. We did not find out which change made this seed's boot last longer.
+
+The limit now grows by the follower's own stretch, like its election timeout. A follower that gets its turns is as quick as before.
+
+| Seeds 1 to 12 of that boot | Elections | Simulated seconds |
+|---|---|---|
+| With the fixed limit | 6 to 14, and over 8 in three seeds | 66 to 187 |
+| With the stretched limit | 6 to 8 | 65 to 83 |
+
+Eight is one election for each of the four shards, and one handover to its preferred leader. `a_fleet_that_is_starved_in_a_doze_keeps_its_leader` starts from a doze and allows no election. It fails with the fixed limit.
