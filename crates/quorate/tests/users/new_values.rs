@@ -97,7 +97,9 @@ impl Quorate for Relay {
     }
 
     async fn exchange(&self, call: Request<Streaming<pb::RequestBatch>>) -> Rpc<pb::ResponseBatch> {
-        let requests = call.into_inner().filter_map(|batch| std::future::ready(batch.ok()));
+        // Like a real balancer, it passes the client's headers on.
+        let (headers, _, requests) = call.into_parts();
+        let requests = requests.filter_map(|batch| std::future::ready(batch.ok()));
         let Self { passes, alter, .. } = *self;
         let requests = requests.map(move |mut batch| {
             batch
@@ -105,7 +107,8 @@ impl Quorate for Relay {
                 .retain(|it| passes(&quorate_api::decode_request(it.request.clone()).unwrap()));
             batch
         });
-        let batches = self.node.clone().exchange(requests).await?.into_inner();
+        let call = Request::from_parts(headers, Default::default(), requests);
+        let batches = self.node.clone().exchange(call).await?.into_inner();
         let batches = batches.map_ok(move |mut batch| {
             batch.responses.iter_mut().for_each(alter);
             batch
