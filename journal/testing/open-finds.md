@@ -34,7 +34,12 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered, and in a third 19,625 expired. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. All were on a busy machine.
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.
 - A newcomer without `data/new` stays blank for about 1.3 s after `fleet add`. A power cut then stops every shard until `--accept-empty`. So does killing a founder early in its first start.
-- The console says "the committee is frozen" of an unfinished revocation, and Python says so of a restore's hold. The review of `--remove` does not say that removing a reported key holds payments. These belong with V4 and V6, which no fix has been tried for: the page and the console do not use the core's `Held`, and neither the page, the review of an approval nor the lists of alarms show a report of theft.
+- [V4 and V6](../clients/one-answer-for-a-held-approval.md) leave these:
+  - The console shows the service's clearance, which does not know who left in a freeze. So it shows a green "approved" where payers hold for such a key. Only a chain from before level 8 can have one.
+  - The console has its own copy of the words of `Held`. The feeds, the offline verifiers and `verify --approved` name every possible cause, and give no remedy. The executor has its own words.
+  - The service lists reports only by committee. So the console's page of alarms and the page's list of what waits show none, and `rotation alarms` with no name shows only those of pinned committees.
+  - `quorate sign`, `quorate inbox`, `decision open --approve` and the review of a proposal on the page show no report.
+  - The review of `--remove` does not say that removing a reported key holds payments.
 - Four scripts of the simulator pass only with their own seed, and did so before foundings named a generation. Of seeds 2 to 8, `a_leader_whose_drive_fails_reads_hands_over` fails on seven, `a_shard_under_a_retention_dozes_and_its_history_still_ages` and `peers_that_have_agreed_still_count_once_they_have_lost_the_entry` on five, and `so_does_one_whose_repair_waits_for_a_replica_that_is_away` on two. Nobody has traced whether the tests or the nodes are at fault.
 - Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.
 - In a chain of three half-connected nodes, the middle one can make no fallback read (Q2). A fleet that an earlier release restored keeps the old names of its zones (A9).
