@@ -9,8 +9,10 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Alarms, and revoking a seat that is yet to come](rules/alarms.md): A wait that begins is an alarm, in a list of its own.
 - [Passkeys, wallets and batches: an envelope inside the signature](rules/envelopes.md): A signature is 64 bytes and then an optional envelope. `PublicKey::verify` judges all of it from the key and the message alone, so no request, layout or caller gained a field.
 - [A true signature behind a forged one](rules/forged-votes.md): A true signature behind a forged one.
+- [No key leaves in a freeze without being revoked](rules/leavers.md): Payers always hold for a key that left in a freeze, and level 8 refuses such a rotation. `--routine` is gone (T1).
 - [A loss stands as a report](rules/lost-reports.md): After a restore, the service refuses each committee's next thaw until a quorum signs a pardon of `lost`.
 - [Named rules: clauses in the epoch, chosen at the open](rules/named-rules.md): An epoch has a threshold or named rules. A decision names one, a single `Jury` counts it everywhere, and a decision without a rule has no more bytes than before.
+- [A hold is a record in the ledger](rules/recorded-holds.md): From level 8 each hold is written to the ledger as it begins, and ends when an epoch revokes or pardons its subject. A salvage and a read from the witnesses no longer guess.
 - [References](rules/references.md): A caller's own id is kept unique by sorted tables that are derived from the archive.
 - [Reports: the service stops a stolen key](rules/reports.md): Members sign reports that add up to a freeze, the shard refuses a thaw that leaves one unsettled, and a proposal may bring all its approvals.
 - [Revoked keys, and the clearance of an approval](rules/revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
@@ -79,9 +81,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 ## Consensus and rollbacks
 
+- [A founding names its generation](consensus/bound-foundings.md): Epoch 1 carries the id of its shard's generation as an entry of `revoked`, so no loss lets a thief found a committee again, and 0.9.0 still reads it.
 - [Our own Raft, or raft-rs](consensus/consensus-library.md): Our own Raft, for the sake of the restart protocol.
 - [Requests sign a wide id of their generation](consensus/generation-ids.md)
 - [Waiting for a replica that has long been dead](consensus/long-dead.md): That election waits for every member that is not written off.
+- [Proving where two timelines part](consensus/proving-the-fork.md): From level 8 a shard's ledger gets the hashes of its outcomes, and a log of another timeline keeps just what those prove (M13, M104, V3).
 - [No answer rests on a generation's number alone](consensus/repeated-numbers.md)
 - [Restarting on a disk that may be old](consensus/restart-protocol.md): Every start is unsure, until a marker or a unanimous election.
 - [A machine that is restored with its memory](consensus/restored-memory.md): Numbered frames expose a machine that was put back with its memory.
@@ -113,7 +117,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [L5: A committee can outlive its founding, and then has no chain](consensus/bugs/l5-a-committee-without-a-chain.md)
 - [L6: One disk from an abandoned time can stop the good nodes](consensus/bugs/l6-an-abandoned-disk-stops-the-good-nodes.md)
 - [M12: a roster's version hid a fork, and a write-off could then choose a timeline](consensus/bugs/m12-a-roster-hides-a-fork.md)
-- [M13: keeping a timeline that no replica holds loses the decisions from before the fork (partly open)](consensus/bugs/m13-a-timeline-with-no-replica.md)
+- [M13: keeping a timeline that no replica holds loses the decisions from before the fork](consensus/bugs/m13-a-timeline-with-no-replica.md)
 - [M37 and M42: only a quorum's clocks can say that a request is in time](consensus/bugs/m37-m42-only-a-quorum-can-say-in-time.md)
 - [M38: an old log outranked its shard's move](consensus/bugs/m38-an-old-log-outranks-a-move.md)
 - [M90: A fetch stuck to a holder of another timeline](consensus/bugs/m90-a-fetch-stuck-to-another-timeline.md)
@@ -124,6 +128,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 ## The fleet
 
+- [A token names the disk](fleet/a-token-names-the-disk.md): A data directory counts only if it holds the token that the node's list names, and each start renews that token. One pure function judges this, and the rules about dates, births and moves are gone (E8, M84).
 - [A large fleet that boots on few cores](fleet/boot.md): A starved fleet slows down, since it no longer answers slowness with more work (Y20).
 - [A node's keys reach its pod once](fleet/containers.md): The chart's pods wait for a machine's directory on their volumes, as machines wait for `scp`. Nothing is kept in a Secret.
 - [Going round a cut, and not moving the leader](fleet/cut-links.md): Cuts are gone round, and no leader moves.
@@ -136,6 +141,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [3,000 nodes on many machines](fleet/many-machines.md): The peak takes 59 to 73 cores and no fault loses anything, but the goals for waits are missed.
 - [What 3,000 nodes on one machine still pay](fleet/one-machine.md): The boot's goals are met, once links give their buffers back. The pileup's is missed because of the one disk.
 - [One proof that nobody has more](fleet/one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
+- [Write-offs and revivals take turns](fleet/orders-take-turns.md): Nodes agree on each write-off and revival by adding intents to their set of detached orders. The survey that they already had is an atomic snapshot, so consensus needed no ballots and no new message (E33).
 - [Placement: computed by everyone, carried out by each shard](fleet/placement.md): Every node computes the plan, and each shard carries out its part.
 - [What ready, healthy and removed mean](fleet/readiness.md): A node is ready once it is sure of every shard that is placed on it.
 - [A rebuild keeps its survivors' log](fleet/rebuild-with-survivors.md): A lost shard that has a live replica stays the same consensus group, and an order forces new voters on it (Y5).
@@ -146,6 +152,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Shards follow the load](fleet/shards-by-load.md): A new network gets one shard for each 1,000 decisions a second that it expects, so 3,000 nodes have 50 and not 600.
 - [A storm of rotations, as a group commit](fleet/storms.md): In a storm every wave goes by one node, which sends them down one tree every 24 ms.
 - [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
+- [The floor at level 7, and the offline migration](fleet/the-floor-at-level-7.md): Nodes run only at levels 7 and 8, and still read every earlier format. Older data is refused until `quorate cluster migrate` has shown what level 7 will hold and taken the operator's word for the disk. No new node can raise a fleet by accident.
+- [The tags and layouts of level 8](fleet/the-tags-of-level-8.md): One table of every number that level 8 takes or reserves. Several features change formats in one release, and a tag that is hashed or stored can never be given again.
 - [Upgrading a real fleet from 0.7.0](fleet/upgrading-from-070.md): Both the documented upgrade and a wrong one lost nothing, but the next scheduled backup destroyed the way back.
 - [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
 - [Witnesses: one replicated ledger for each shard](fleet/witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
@@ -180,6 +188,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [B3: A shard that had just moved was rebuilt while it ran](fleet/bugs/b3-rebuilt-while-it-runs.md)
 - [B17: a retired fleet key wrote off nodes](fleet/bugs/b17-retired-fleet-key.md)
 - [B24: a move ended though its new voters had lost the history](fleet/bugs/b24-move-ends-without-history.md)
+- [`cluster start` took a dying node for a running one](fleet/bugs/cluster-start-and-a-dying-node.md): The command now asks the kernel and the node whether the process is ending, and waits for it if so.
 - [E8: copies under bare mount points undid a revocation](fleet/bugs/e8-a-copy-under-a-mount-point.md)
 - [E30: a revival broke the chain of trust, in a fleet that said `healthy`](fleet/bugs/e30-a-revival-breaks-the-chain-of-trust.md)
 - [E32: a removal gave one zone most of a shard](fleet/bugs/e32-a-removal-crowded-a-zone.md)
@@ -229,7 +238,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M84: the advice to trust a disk undid a removal](fleet/bugs/m84-the-advice-to-trust-a-disk-undid-a-removal.md)
 - [M89: `--trust-disk` by root kept the node from starting](fleet/bugs/m89-roots-word-stopped-the-node.md)
 - [M94: a gate is slow past many deaf nodes (open)](fleet/bugs/m94-a-gate-is-slow-past-deaf-nodes.md)
-- [M102: a removal of the abandoned time outlasts `--give-up-timeline` (partly open)](fleet/bugs/m102-an-abandoned-removal-lasts.md)
+- [M102: a removal of the abandoned time outlasts `--give-up-timeline`](fleet/bugs/m102-an-abandoned-removal-lasts.md)
 - [M105: data that was synced back onto its first disk counted as empty](fleet/bugs/m105-data-synced-back-counted-as-empty.md)
 - [M124: a revival that 0.8.0 prepared is accepted, and its shard waits](fleet/bugs/m124-a-revival-prepared-by-080-waits.md)
 - [M128: a failed handover deposes the leader later](fleet/bugs/m128-a-failed-handover-deposes-the-leader-later.md): A successor whose disk has just become slow costs its shard an election, seconds after the handover was given up. It is open.
@@ -251,17 +260,21 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 - [The archive](storage/archive.md): Ended decisions go to sorted runs that point into the log.
 - [A restore is a power cut that says what it is](storage/backup.md): A backup copies a few nodes' files, and a restore is a declared power cut.
+- [Backups of millions of files](storage/backups-of-many-files.md): Every backup failed past 62,600 files, because one request named them all. They are now named in pages, and a repeated backup reads back a share of the old one and not all of it. It still lists every file.
 - [What a backup must hold, and who gets it back](storage/backup-floor.md): What a backup must hold, and who gets a shard back.
 - [A shard as a closed machine](storage/closed-shard.md): A shard is a closed machine that borrows nothing from its node.
+- [Costs that grew with age](storage/costs-that-grew-with-age.md): A page of history now has a budget of reads, the index is prefetched, and moves give back their room. A start is 4.6 times quicker, but still lists every file. A cold index and the bytes of a light load miss their goals.
 - [A segment that ended with its term](storage/end-of-a-term.md): How a lost segment that ended with its term is proved, and when a retention cannot explain a hole.
 - [A full disk frees itself](storage/full-disks.md): A node keeps enough room to record what frees its disk.
 - [Going back from an upgrade is a restore](storage/going-back.md): The way back is the old release's restore of its own backup, with the hold and the proofs of any restore, and never copies of the data directories (Y6).
 - [Entries with no good copy](storage/holes.md): Entries and outcomes with no good copy.
+- [Labelling the segments of earlier releases](storage/labelling-old-segments.md): The scrubber has each segment without labels compacted with all its entries kept, which closes B13 with no peer and no stored progress. B23 was to be closed by the same pass, but needs another, which is designed here and not built.
 - [The log](storage/log.md): Our own log, with one sync for all shards and one manifest.
 - [The archive is read by parts](storage/parts.md): The archive reads the same after a repair or a copy.
 - [A proof must have been possible](storage/proving.md): A restored fleet takes a later epoch only if it could have happened.
 - [Reading the disk without stopping the loop](storage/reading-off-the-loop.md): Cold reads go to another thread, with a snapshot.
 - [Repairing damage](storage/repair.md): Damage is mended in place, from a peer's copy.
+- [Rolls: the head of a segment no longer repeats the history](storage/rolls.md): Each segment began with lists that grow with age, so the bytes written grew with its square. At level 8 those lists live in a file that the head names. After a year that is 8 bytes a decision in place of 4,495.
 - [Effects, an arena, and checkpoints without a pause](storage/shard-state.md): Entries hold effects, decisions live in an arena, and a checkpoint makes no pause.
 - [A node whose ledger does not load is down, and nothing is cut because others lack it](storage/silence.md): A node whose ledger does not load is down, and nothing is cut because others lack it.
 - [Freezing what is stored](storage/stored-layouts.md): Stored layouts are frozen apart from the types in memory.
@@ -361,6 +374,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [R8: A second restore from one backup refused the chains that were saved after the first](storage/bugs/r8-second-restore-refuses-chains.md)
 - [R9: A drill that had grown overwrote the remembered roster of the fleet that it came from](storage/bugs/r9-a-drill-overwrites-the-remembered-roster.md)
 - [R10: A proved chain lifted the hold on a fleet that 0.3.0 restored](storage/bugs/r10-a-proof-lifts-a-hold.md)
+- [V10: a history was called lost while a node that had left still held it](storage/bugs/v10-a-history-on-a-node-that-had-left.md): Wiped voters got their checkpoint from a former replica, and never asked it for the history before that.
 - [X8: A directory's lock could outlive its handle, and fail a test](storage/bugs/x8-lock-outlives-its-handle.md)
 
 ## Serving clients
@@ -453,6 +467,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Readers resume by lineage, and not by dates](clients/lineage.md): A bookmark names its generation by id, with its ancestors' ends and its reader's start, and one function on the node locates it.
 - [Clients that outlive new values](clients/new-values.md): A client is lenient about what it is told, and strict about what it signs.
 - [Switches that are off by default](clients/off-by-default.md): Which switches explain themselves in the code, and the reasons for those that no other entry covers.
+- [A client says that it understands holds](clients/old-payers.md): While a hold stands that no epoch shows, a node gives an approval's proof only to a client that sends `quorate-understands: holds`. It refuses nothing else (M32, M36).
 - [What old programs still cost](clients/old-programs.md): A node cannot tell a client of 0.3.0 from one of 0.7.0, so the fence that keeps the first from paying a thief stays.
 - [One rule for paying after a thaw](clients/one-rule-for-a-thaw.md): The executor and the libraries keep their own queues, and ask one function whether a payment may start.
 - [One runner for every program of a user's](clients/one-runner-of-programs.md)
@@ -464,14 +479,18 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Long chains in the Python client](clients/python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.
 - [A name's addresses are raced](clients/racing-addresses.md)
 - [A long-lived executor reads ahead](clients/reading-ahead.md)
+- [Every open needs a reference](clients/references-are-required.md): Each shipped client refuses an open that has no reference, unless its caller opts out, and the search for equal opens is deleted.
 - [When a client may say "refused"](clients/refusals.md): A refusal that can clear is held back while a copy of the request is unanswered.
 - [One way to replace a file](clients/replacing-files.md): Every program replaces a file through one crate, which syncs its name, keeps its owner, and lets a rewriter lock it.
+- [The nodes sign the list of an export's decisions](clients/signed-lists.md): Whoever handed over an export could delete an approval and lower one unsigned count (V8, T23). An export now carries a signed listing for each page of the history, and `verify` demands that they leave nothing out. An export with no list exits with 6, since an old file and a stripped one can be equal.
+- [A payment starts only on a node's signature over the payer's nonce](clients/signed-reads.md): Nothing signed said that an epoch is live now, so a balancer could hide a freeze by repeating old replies (V1). The node where a request enters now signs its ordinary reads together with a nonce, and every payer demands that. One node's signature is enough, and nothing is replicated.
 - [What Python still repeated, and why it has not halved](clients/slimming-python.md): The package lost its copies of the safety rules, and 299 lines. It has 3,886 since its own connections came, and half of 0.7.0's is 2,674.
 - [What left the command line, and what is still written twice](clients/slimming-the-command-line.md): Four pieces became libraries, and the command line went from 13,872 lines to 11,951. The goal of half of 0.7.0's 13,251 is not met, and the executor still has its own copy of one rule. A later pass left only one verified walk along a chain.
 - [The clients' speed, side by side](clients/speed.md)
 - [`key revoke` stops a key by reports](clients/stopping-a-key.md): What the command sends and in which order, why it no longer guesses who was robbed, and how long 4,000 committees take.
 - [A manual of half the length](clients/the-manual.md): What left the manual, where it went, and why it was not simply deleted.
 - [The page to approve on](clients/the-page.md)
+- [The page and a token that cannot read a pin](clients/the-page-and-a-narrow-token.md): The list of what waits asks for an attestation of its pins, only to learn whether the token may read them all.
 - [Whose receipts count](clients/trust.md): Which nodes' receipts count, as the roster changes.
 - [A TypeScript client with no rule of its own](clients/typescript.md)
 - [A watch that outlives its cursor](clients/watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
@@ -675,6 +694,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [V3: Dead ends in the console](clients/bugs/v3-dead-ends.md)
 - [V4: An open tab mixed a lost epoch with the new one of that number](clients/bugs/v4-a-tab-mixes-two-epochs.md)
 - [V5: The console denied a decision and a seat that were there](clients/bugs/v5-the-console-denies-what-is-there.md)
+- [V7: Three reviews misled](clients/bugs/v7-three-reviews-misled.md)
 - [W1: a takeover executed with no page, under a leader that lacked the history](clients/bugs/w1-no-alarm-without-the-history.md)
 - [W2: a stranger's invitations kept a takeover's alarm from a watch by key](clients/bugs/w2-invitations-delay-an-alarm.md)
 - [W3: a stranger's invitations made the pager drop a real recovery's alarm](clients/bugs/w3-the-pager-drops-an-invitation.md)
@@ -720,6 +740,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
 - [The signature verifier](speed/verifier.md): Our own Ed25519 verifier, with a table for each key.
 - [What the fixes of 0.9.0 cost together](speed/what-the-fixes-of-090-cost.md): At the peak, a decision costs up to 7% more CPU than in 0.8.0, and a write waits about 4 ms longer.
+- [What the fixes of level 8 cost](speed/what-the-fixes-of-level-8-cost.md): Level 8 has no measurable cost at the peak, with or without signers. It did worse than 0.9.0 in a storm of rival proposals, and under faults two of its three runs approved less than 99% of their decisions. No run broke a promise. Neither difference is explained yet.
 - [Signers and an executor at the peak](speed/whole-job.md): What the whole job costs beyond the votes, and how one executor came to keep up.
 - [What witnessing costs](speed/witness-cost.md): The price of witnessing a rotation before it is reported.
 
@@ -729,6 +750,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Seeds that can find what reviews found](testing/aimed-draws.md): Growth, moves, last copies and lost segments, drawn by the seeds.
 - [A custody firm's jobs, from the manual alone](testing/a-custody-firm.md): A newcomer to the project explained the promises back, did a firm's four jobs, and tried to get wrong results from rules, passkeys, wallets and plans. The service gave none. The command line gave two, and both are mended.
 - [A custody firm's jobs again, after the manual was rewritten](testing/a-custody-firm-again.md): A second newcomer did all four jobs without reading any source. Three needed no mend. In the fourth, the guide's payment script silently left one of two approvals unpaid.
+- [Each test has a network of its own](testing/a-network-for-each-test.md): nextest starts every test in a new network namespace, so no test can take another's port.
+- [Planted bugs live in the source, and share the tests' build](testing/bugs-planted-in-the-source.md): About a hundred bugs behind a macro replace 730 patches. They move with their code, need no build of their own, and are never shipped.
 - [Checking every answer at 700,000 requests a second](testing/checker.md): Each answer under load is held between two bounds, with no search.
 - [Checking references, holds and alarms from outside](testing/checking-references-from-outside.md): The outside check's rules for references, holds and alarms.
 - [Checking R and F from outside](testing/checking-r-and-f-from-outside.md): Allowances come from what the check did, never from what the service says.
@@ -740,6 +763,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What fuzzing found](testing/fuzzing.md): What the fuzzers found.
 - [One committee from many lanes, and a client that notices silence](testing/generator.md): Many lanes of the load share one committee by reading its chain.
 - [Guards behind guards](testing/guards-behind-guards.md): Why tests stopped reaching the guards that they were written for, and what reaches each now.
+- [Recorded holds and the stores' changes against age, on real processes](testing/holds-and-aged-stores-on-real-processes.md): No payer of this release paid what promise S holds, nothing confirmed was lost, and no list was short. The fence for old payers missed the executor of 0.8.0, and one sentence of the promises claimed too much. Both are mended, and three lesser finds are open.
 - [Schedules aimed at pairs of mechanisms](testing/hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
 - [Hostile rounds: retention, locks, the feed, restores and references](testing/hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
 - [Checking losses and safe defaults from outside](testing/losses-from-outside.md): Real fleets went through rollbacks, forks and restores beside wrong clocks, with every kind of reader. An export and both watches had a fault each.
@@ -755,10 +779,14 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
 - [Tests and documents that gave way](testing/tests-that-gave-way.md): Which weakened tests and promises of 0.8.0 are restored, and what a second reader said of the tests that changed since.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
+- [The floor, stamps and signed reads on real processes](testing/the-floor-stamps-and-signed-reads-on-real-processes.md): A model that wrote none of these tried to break them from the manual, with the command line, release 0.9.0 and a relay of its own. It found no loss and no wrong payment, and two smaller faults.
 - [A second reading of the last changes in 0.8.0](testing/the-last-changes-of-080.md): Five late changes were read against the code that they replaced. We found no wrong answer, one needless refusal and one stricter read.
 - [The last check of release 0.8.0, by a model that wrote none of its features](testing/the-last-check-of-080.md): The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
+- [Trying the token and the timelines](testing/trying-the-token-and-the-timelines.md): A model that wrote neither tried both cures on real processes. They held in their own cases, and two ways to undo a rotation are left beside them.
 - [What 0.8.0 admitted, and what became of it](testing/what-080-admitted.md): Each shortfall that this journal listed at release 0.8.0, with its fix, its test or its limit.
+- [What gave way on the way to 0.10.0](testing/what-gave-way-in-0100.md): A model that wrote none of the changes read every changed test, judge and promise. No test of a fault was loosened to hide a failure, but six known issues had been closed too early, and three tests and one check cover less.
+- [What is left of level 8's fixes](testing/what-is-left-of-level-8.md): Where the losses, the walls of age and the planted bugs stand, the finds that no other list has, and what to do next.
 
 ### Bugs
 
@@ -767,10 +795,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [G5: The bench called a full pool a violation](testing/bugs/g5-bench-and-the-pool.md)
 - [G6: The changelog said that clients of 0.2.0 go on working](testing/bugs/g6-changelog-on-0-2-0.md)
 - [M127: the checker held that an open decision cannot lose its certificate](testing/bugs/m127-an-open-decision-can-lose-its-certificate.md): A lost history took an open decision's request and left the decision, and the checker took that for a breach of F.
-- [M129: the simulator's operator corrects a very slow clock too late](testing/bugs/m129-the-operator-corrects-a-clock-too-late.md): A proposal rightly waited for the clocks, and the judge gave up just as the operator corrected one. It is open.
+- [M129: the simulator's operator corrects a very slow clock too late](testing/bugs/m129-the-operator-corrects-a-clock-too-late.md): A proposal rightly waited for the clocks, and the judge gave up just as the operator corrected one.
 - [T9 and T11: two places where the simulator had given way](testing/bugs/t9-t11-two-lenient-stages.md)
 - [The bench took an outage for missed notices](testing/bugs/the-bench-took-an-outage-for-missed-notices.md): A test of the inbox failed on a slow restart, and passed when notices were dropped.
 - [Two tests did not wait for the whole answer](testing/bugs/two-tests-did-not-wait-for-the-whole-answer.md): Two tests of real processes failed now and then, since each went on from a status that was still incomplete.
+- [V30: the independent check's own damage could be past repair](testing/bugs/v30-the-checks-damage-was-past-repair.md): Eight random wrong bytes in every file sometimes spoilt both copies of one record. The node rightly exited, and the check called that a failure.
 - [X1: a founder that was called took the true ledger, and forgot the call](testing/bugs/x1-called-founder.md)
 - [X3: Six fault tests were weakened after they failed](testing/bugs/x3-weakened-tests.md)
 - [X4: Judges that excused too much](testing/bugs/x4-lenient-judges.md)

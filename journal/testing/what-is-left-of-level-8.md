@@ -1,0 +1,57 @@
+# What is left of level 8's fixes
+
+> Where the losses, the walls of age and the planted bugs stand, the finds that no other list has, and what to do next.
+
+The [known issues](../../docs/known-issues.md) and the [open finds](open-finds.md) have the older rows. All testers and fixers were models.
+
+## Do these first
+
+Losses and wrong answers come before any work on speed.
+
+| | State | Next step |
+|---|---|---|
+| V31 | A copy of a running fleet can win over its original. A tester found it, and 0.9.0 has it too | Design a cure. It has a test that is expected to fail |
+| E8 | `cluster migrate --yes` believes an old copy that 0.9.0 refused by its dates. **That is worse than 0.9.0** | Write the failing test, and then keep 0.9.0's check inside the migration |
+| M13 | The last minute before a fork is lost after a plain copy of disks. **That is worse than 0.9.0,** and is the price of deleting the rule that let abandoned approvals stand. Three remainders have no test | Give each a test, and then a cure or two executions |
+| M96, M91, M111 | Each is mended only for what happens at level 8, or only in part | M96 and M91 need a failing test. M96 could record a hold where it now only lists |
+| B23 | [Its design](../storage/labelling-old-segments.md#b23-needs-another-pass) is neither attacked nor built | Attack it on paper |
+| C7, T14 | A second reader [refused](what-gave-way-in-0100.md) the arguments that no fix exists | Try a cgroup, and counting a revoked key's vote at the deadline |
+| V4, V6 | Commits `4933fd76` and `a5ba7daf` mend most of both. They are in the history, but not in the tree | Cherry-pick them. With them the console's test "with most nodes down, nothing is reported absent" fails, and ruff refuses `items.py` |
+| V7 | The command line is mended | By reading, the page can still break a line inside an amount |
+| V10 | The history on a node that had left is mended | Trace the veto that missed a lock of 12 s. Nobody has tried |
+| Stamps at level 7 | Until `finish-upgrade`, the payers of 0.9.0 take a new committee's stamp for a revoked key, and so drop the hold on a key that leaves in a freeze. Only a warning in the changelog covers that | Find a cure, or give it a row in the known issues |
+| Lists after resumed machines | By reading, a list can still [pass over an item of an overwritten tail](../storage/bugs/d2-snapshots-reuse-outcome-numbers.md#a-list-trusted-a-date-that-resumed-machines-had-settled), if the two branches differ in no outcome | Write the failing test |
+
+## Two regressions that are not traced
+
+[The measurements](../speed/what-the-fixes-of-level-8-cost.md) are of `51b80746`, before the three fixes of dozing and lists that followed.
+
+- **Under faults, level 8 approved 98.82%, 98.67% and 99.89%,** where 0.9.0 approved at least 99.94%. The goal is over 99%. No promise was broken. One guess is that a rollback of over a minute now ends in a salvage. Repeat the run with `--history` and `--keep-logs`.
+- **In `rivals.toml`, 6,666 to 7,157 proposals executed,** where 0.9.0 had 7,214 to 7,435. The figure was exactly 6,666 twice, which suggests a limit. Bisect on it.
+
+## Checks that have not been made
+
+- No tester has run the cures of D2, M102, M104 or B13 on real processes, nor the verdict `mixed` on a data directory. E33's trial could not confirm that its order had been stored. Nobody but its author attacked the design of `mixed`, no seed draws it, and its process test passed 16 runs and not 20.
+- No second reader has seen B11's two executions, the change to B13's test, or the tests' relay, which now passes the client's headers on.
+- A repeated backup rereads only part of the earlier one, so rot in 36 TB can hide for 25 days. That is narrower than in 0.9.0, and needs a second opinion.
+- The planted bugs last ran in full at `960d6e64`, where 132 of 132 tests caught theirs. Five later ones have never run, and no seed catches `roll-deleted-early`. Ten crates depend on the macro without using it.
+- A full `audit/run`, the scripts of 0.8.0's first cases, and a fleet of 3,000 nodes have not run on level 8. The rollbacks of older scripts need `cp data/id-* old/` to go unnoticed.
+- `a_starved_fleet_only_slows_down` sits exactly at its limit of eight elections. Three scripts of the simulator pass only with their own seed. The open finds name a fourth, on dozing, whose cause is now mended.
+
+## The walls of age
+
+V2 and V15 to V17 are mended. [The journal](../storage/costs-that-grew-with-age.md) has the figures of what is not:
+
+- With a cold index, a shard takes 5,700 to 6,400 of 8,000 opens a second (V14).
+- A restart after a year takes 11 times as long as after five weeks, and a backup with nothing new still lists every file.
+- At 500 decisions a second, a decision still takes more bytes than at the peak.
+- After a fleet doubled, its old nodes gave back 48% of their disks when idle, and 38% under load. The goal is 40%.
+
+The shelf is not begun.
+
+## Lines that the changelog lacks
+
+- An idle fleet that was starved of CPU kept replacing sound leaders.
+- A dozing shard counted up to a tenth too little of its age, and so kept history longer.
+- After every machine had resumed with its memory, a list could begin after a decision that its reader had never seen.
+- An old copy that is unpacked over a node's data now counts as an empty disk. So does new data that is synced, without `--delete`, over a directory that 0.9.0 last used.
