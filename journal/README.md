@@ -767,7 +767,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Schedules aimed at pairs of mechanisms](testing/hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
 - [Hostile rounds: retention, locks, the feed, restores and references](testing/hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
 - [Checking losses and safe defaults from outside](testing/losses-from-outside.md): Real fleets went through rollbacks, forks and restores beside wrong clocks, with every kind of reader. An export and both watches had a fault each.
-- [What is open on the way to 0.9.0](testing/open-finds.md): The suspected bugs, untried leads and missing checks that the known issues do not list.
+- [What is open on the way to 0.10.0](testing/open-finds.md): The suspected bugs, untried leads and missing checks that the known issues do not list.
 - [The seeds that failed, and why](testing/open-seeds.md): The cause of each rare seed that failed.
 - [All planted bugs of 0.8.0, from one build](testing/planted-bugs-in-full.md)
 - [Requests at their limits](testing/requests-at-their-limits.md): Small nodes under every request at its limits.

@@ -1,8 +1,8 @@
-# What is open on the way to 0.9.0
+# What is open on the way to 0.10.0
 
 > The suspected bugs, untried leads and missing checks that the known issues do not list.
 
-The [known issues](../../docs/known-issues.md) have every open bug that has a test, and the chief things that other fixes leave. This page has the rest, beside [what 0.8.0 admitted](what-080-admitted.md). All testers and fixers were models. Each bug's own file also ends with what its fix left.
+The [known issues](../../docs/known-issues.md) have every open bug that has a test, and the chief things that other fixes leave. This page has the rest, beside [what is left of level 8's fixes](what-is-left-of-level-8.md) and [what 0.8.0 admitted](what-080-admitted.md). All testers and fixers were models. Each bug's own file also ends with what its fix left.
 
 ## Fixes that are left to try
 
@@ -35,7 +35,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.
 - A newcomer without `data/new` stays blank for about 1.3 s after `fleet add`. A power cut then stops every shard until `--accept-empty`. So does killing a founder early in its first start.
 - The console says "the committee is frozen" of an unfinished revocation, and Python says so of a restore's hold. The review of `--remove` does not say that removing a reported key holds payments. These belong with V4 and V6, which no fix has been tried for: the page and the console do not use the core's `Held`, and neither the page, the review of an approval nor the lists of alarms show a report of theft.
-- Four scripts of the simulator pass only with their own seed, and did so before foundings named a generation. Of seeds 2 to 8, `a_leader_whose_drive_fails_reads_hands_over` fails on seven, `a_shard_under_a_retention_dozes_and_its_history_still_ages` and `peers_that_have_agreed_still_count_once_they_have_lost_the_entry` on five, and `so_does_one_whose_repair_waits_for_a_replica_that_is_away` on two. Nobody has traced whether the tests or the nodes are at fault.
+- Three scripts of the simulator pass only with their own seed, and did so before foundings named a generation. Of seeds 2 to 8, `a_leader_whose_drive_fails_reads_hands_over` fails on seven, `peers_that_have_agreed_still_count_once_they_have_lost_the_entry` on five, and `so_does_one_whose_repair_waits_for_a_replica_that_is_away` on two. Nobody has traced whether the tests or the nodes are at fault.
 - Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.
 - In a chain of three half-connected nodes, the middle one can make no fallback read (Q2). A fleet that an earlier release restored keeps the old names of its zones (A9).
 - The reports of some early testers were lost. M7 and M10 are among their finds, and nobody can now say what those were, or whether they are fixed. No tester's script for a bug whose id begins with M is kept, so only the project's own tests show those fixes.

@@ -16,7 +16,7 @@ Losses and wrong answers come before any work on speed.
 | M96, M91, M111 | Each is mended only for what happens at level 8, or only in part | M96 and M91 need a failing test. M96 could record a hold where it now only lists |
 | B23 | [Its design](../storage/labelling-old-segments.md#b23-needs-another-pass) is neither attacked nor built | Attack it on paper |
 | C7, T14 | A second reader [refused](what-gave-way-in-0100.md) the arguments that no fix exists | Try a cgroup, and counting a revoked key's vote at the deadline |
-| V4, V6 | Commits `4933fd76` and `a5ba7daf` mend most of both. They are in the history, but not in the tree | Cherry-pick them. With them the console's test "with most nodes down, nothing is reported absent" fails, and ruff refuses `items.py` |
+| V4, V6 | Commits `4933fd76` and `a5ba7daf` mend most of both. They are in the history, but not in the tree | Cherry-pick them. With them the console's test "with most nodes down, nothing is reported absent" fails, probably by the order of two lines in `alarms.js`, and `items.py` must import `Any`. Until then, an open page of the console also stays green when a hold begins within an epoch |
 | V7 | The command line is mended | By reading, the page can still break a line inside an amount |
 | V10 | The history on a node that had left is mended | Trace the veto that missed a lock of 12 s. Nobody has tried |
 | Stamps at level 7 | Until `finish-upgrade`, the payers of 0.9.0 take a new committee's stamp for a revoked key, and so drop the hold on a key that leaves in a freeze. Only a warning in the changelog covers that | Find a cure, or give it a row in the known issues |
@@ -36,7 +36,7 @@ Losses and wrong answers come before any work on speed.
 - A repeated backup rereads only part of the earlier one, so rot in 36 TB can hide for 25 days. That is narrower than in 0.9.0, and needs a second opinion.
 - The planted bugs last ran in full at `960d6e64`, where 132 of 132 tests caught theirs. Five later ones have never run, and no seed catches `roll-deleted-early`. Ten crates depend on the macro without using it.
 - A full `audit/run`, the scripts of 0.8.0's first cases, and a fleet of 3,000 nodes have not run on level 8. The rollbacks of older scripts need `cp data/id-* old/` to go unnoticed.
-- `a_starved_fleet_only_slows_down` sits exactly at its limit of eight elections. Three scripts of the simulator pass only with their own seed. The open finds name a fourth, on dozing, whose cause is now mended.
+- `a_starved_fleet_only_slows_down` sits exactly at its limit of eight elections. Three scripts of the simulator pass only with their own seed.
 
 ## The walls of age
 
@@ -48,10 +48,3 @@ V2 and V15 to V17 are mended. [The journal](../storage/costs-that-grew-with-age.
 - After a fleet doubled, its old nodes gave back 48% of their disks when idle, and 38% under load. The goal is 40%.
 
 The shelf is not begun.
-
-## Lines that the changelog lacks
-
-- An idle fleet that was starved of CPU kept replacing sound leaders.
-- A dozing shard counted up to a tenth too little of its age, and so kept history longer.
-- After every machine had resumed with its memory, a list could begin after a decision that its reader had never seen.
-- An old copy that is unpacked over a node's data now counts as an empty disk. So does new data that is synced, without `--delete`, over a directory that 0.9.0 last used.
