@@ -90,12 +90,17 @@ export class Decision extends Question {
    * `Held` for an approval that must not be acted on now.
    */
   async wait(options: Persistent = {}): Promise<VerifiedCertificate> {
-    type Ending = (WithRoster<wire.Certificate> & { clearance: wire.Clearance | null }) | null;
+    type Ending = WithRoster<wire.Certificate> & {
+      clearance: wire.Clearance | null;
+      held: wire.Held | null;
+    };
     const fields = awaited(this.id, this.request.terms);
-    const read = () => this.committee.run<Ending>("ending", fields, options);
+    const read = () => this.committee.run<Ending | null>("ending", fields, options);
     for (;;) {
       const ending = await persistently(options, read);
-      if (ending) return new VerifiedCertificate(portable(ending)).unlessHeld(ending.clearance);
+      if (!ending) continue;
+      const certificate = new VerifiedCertificate(portable(ending));
+      return certificate.unlessHeld(ending.clearance, ending.held ?? undefined);
     }
   }
 }

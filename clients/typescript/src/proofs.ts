@@ -82,8 +82,8 @@ export class VerifiedCertificate extends Question {
   }
 
   /** @internal */
-  unlessHeld(clearance: wire.Clearance | null): this {
-    if (clearance && clearance !== "clear") throw new Held(this, clearance);
+  unlessHeld(clearance: wire.Clearance | null, reason?: wire.Held): this {
+    if (clearance && clearance !== "clear") throw new Held(this, clearance, reason);
     return this;
   }
 }

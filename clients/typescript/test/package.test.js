@@ -25,7 +25,7 @@ test("the examples of its page compile strictly, and run", async () => {
   await run(own("node_modules/.bin/tsc"), ...options, "page.ts");
   assert.match(
     await run("node", "page.js"),
-    /^paying w-17\nexecuted\nHeld: .* a key is revoked\n$/,
+    /^paying w-17\nexecuted\nHeld: .* it rests on a revoked key.*\n$/,
   );
 });
 

@@ -8,7 +8,7 @@ import { loadKey } from "quorate/node";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { call } from "../dist/core.js";
 import { SERVER, phone, servePage } from "./browser.js";
-import { alice, bob, carol, foundOn, startCluster } from "./cluster.js";
+import { alice, approved, bob, carol, foundOn, startCluster } from "./cluster.js";
 
 const fleet = await startCluster({ isGuarded: true });
 const { client, cluster, cli, folder, save, run, nodes } = fleet;
@@ -156,7 +156,30 @@ test("nothing is signed past a warning that was not read, or without verificatio
   await dana.authenticator("setResponseOverrideBits", { isBadUV: false });
   await decision.vote("approve", alice);
   await dana.tap("Approve");
-  await dana.see("held until the committee thaws");
+  await dana.see("HELD, since the committee is frozen");
+});
+
+test("a report that froze nothing is a warning on the decision that rests on its key", async (t) => {
+  const committee = await foundOn(client);
+  const dana = await seated(t, [committee]);
+  const decision = await committee.open({ payload: "pay", noReference: true }, bob);
+  assert.equal((await committee.report(bob.publicKey, alice)).epoch.config.frozen, false);
+  await dana.page.goto(addressOf(decision));
+  await dana.see("RESTS ON A REPORTED KEY, since bob's key is reported as stolen by alice");
+  assert.ok(await dana.control("Approve").isDisabled());
+});
+
+test("a held approval names its cause, which is no freeze while a revocation waits", async (t) => {
+  const committee = await foundOn(client);
+  const dana = await seated(t, [committee]);
+  const decision = await approved(committee, "pay", alice, bob);
+  for (const edits of [{ rotation_delay_ms: 86_400_000 }, { revoke: [dana.key] }])
+    await committee.enact(successor(await committee.refresh(), edits), [alice, bob, carol]);
+  assert.equal((await committee.refresh()).config.frozen, false);
+  await assert.rejects(decision.wait(), /the revocation of a key is unfinished. If its proposal/);
+  await dana.page.goto(addressOf(decision));
+  await dana.see("HELD, since the revocation of a key is unfinished");
+  await dana.see("wait until that executes");
 });
 
 test("one touch reports a theft in every committee", async (t) => {

@@ -5,10 +5,11 @@
 //! must be told.
 
 use crate::error::require;
-use crate::{Committee, Error, Reader, Service};
+use crate::leavers::Deed;
+use crate::{Committee, Error, Reader, Service, words};
 use quorate_crypto::{BulkVerifier, Claim, PublicKey};
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::{Epoch, EpochNumber, Id, Open, Signed};
+use quorate_protocol::{Epoch, EpochNumber, Id, Open, ReportedKey, Reports, Signed};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -110,6 +111,19 @@ impl<S: Service> Reader<S> {
         let now = self.certificate(committee, id).await?;
         Ok(Hindsight::of(&now, live).objection(&now.epoch, &now.open.body.opener, voter))
     }
+}
+
+/// The reports of theft that stand, as warnings for a person who is about to approve a decision.
+///
+/// Too few reports freeze nothing, so no epoch shows them. They stop no signer that acts unattended,
+/// since one member could otherwise halt every payment.
+pub fn reports_beside(certificate: &Certificate, reports: &Reports) -> Vec<String> {
+    let warning = |it: &ReportedKey| {
+        let rests_on_it = Deed::all_in(certificate).any(|(_, key)| it.key.is(&key));
+        let lead = if rests_on_it { "this decision RESTS ON A REPORTED KEY, since " } else { "" };
+        format!("{lead}{}", words::report(it, &reports.epoch))
+    };
+    reports.keys.iter().map(warning).collect()
 }
 
 /// Fails unless an opener of the epoch `captured` signed the request that an inbox shows.

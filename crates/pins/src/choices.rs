@@ -41,6 +41,11 @@ impl Pins {
         self.noted(network).filter(wanted).any(|it| self.is_chosen(network, it).unwrap_or(true))
     }
 
+    /// The committees of which this machine has a pin or a draft.
+    pub fn names(&self, network: Hash) -> BTreeSet<Name> {
+        self.noted(network).collect()
+    }
+
     /// A name comes once for each of its files.
     pub(super) fn noted(&self, network: Hash) -> impl Iterator<Item = Name> {
         let files = fs::read_dir(self.folder.join(network.to_string())).into_iter().flatten();

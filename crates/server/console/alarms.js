@@ -1,4 +1,5 @@
-// Proposals that wait, are recoveries, or have a veto. They stand above every page.
+// Proposals that wait, are recoveries, or have a veto. They stand above every page, as do the
+// reports of theft in the committee that is on show.
 
 import { committeeAddress } from "./addresses.js";
 import { Committees, REFRESH_MS, executesAt, failedWith, get, openProposals } from "./api.js";
@@ -8,6 +9,7 @@ import { proposalList } from "./lists.js";
 import { patch } from "./patch.js";
 import { noteAlarms } from "./place.js";
 import { committeeOf, mostUrgentFirst } from "./proposal.js";
+import { reportsAlarm } from "./reports.js";
 
 const SHOWN = 3;
 
@@ -60,6 +62,11 @@ export class Banner {
   #cancelled = new Map();
   /** @type {string | undefined} */
   #committee;
+  /** @type {HTMLElement | null} The line for its reports of theft. */
+  #reports = null;
+  #isReadingReports = false;
+  /** @type {(() => void) | undefined} */
+  #draw;
   #reading = new AbortController();
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
@@ -77,7 +84,9 @@ export class Banner {
     clearTimeout(this.#timer);
     this.#reading.abort();
     const { signal } = (this.#reading = new AbortController());
+    if (committee !== this.#committee) this.#reports = null;
     this.#committee = committee;
+    this.#isReadingReports = false;
     this.element.ariaBusy = "true";
     await this.#refresh(signal);
   }
@@ -85,23 +94,41 @@ export class Banner {
   /** @param {AbortSignal} signal */
   async #refresh(signal) {
     const startedMs = Date.now();
+    void this.#readReports(signal);
     const { proposals, isCut, doubt } = await this.#read(signal);
     if (signal.aborted) return;
     // An alarm is over only when a read that could have found it does not.
     if (doubt === null) this.#known.clear();
     for (const view of proposals) this.#known.set(view.id, { view, seenMs: startedMs });
-    patch(
-      this.element,
-      div(
-        "",
-        this.#lines(startedMs, isCut),
-        this.#cancellations(),
-        doubt && notKnown(doubt, "Alarms"),
-      ),
-    );
+    this.#draw = () => {
+      patch(
+        this.element,
+        div(
+          "",
+          this.#lines(startedMs, isCut),
+          this.#cancellations(),
+          this.#reports?.cloneNode(true),
+          doubt && notKnown(doubt, "Alarms"),
+        ),
+      );
+    };
+    this.#draw();
     noteAlarms([...this.#known.keys(), ...[...this.#cancelled.keys()].map((id) => `ended ${id}`)]);
     this.element.ariaBusy = null;
     if (!document.hidden) this.#timer = setTimeout(() => void this.#refresh(signal), REFRESH_MS);
+  }
+
+  /**
+   * Nothing waits for this read, so a shard that is slow holds no other alarm back.
+   * @param {AbortSignal} signal
+   */
+  async #readReports(signal) {
+    if (!this.#committee || this.#isReadingReports) return;
+    this.#isReadingReports = true;
+    const line = await reportsAlarm(this.#committee, signal);
+    if (signal.aborted) return;
+    [this.#reports, this.#isReadingReports] = [line, false];
+    this.#draw?.();
   }
 
   /**
@@ -193,6 +220,7 @@ export function alarmsPage({ query, signal }) {
       among: { alarming: true },
       none: "No alarms in the committees that you may read.",
     }),
+    muted("Reports of theft are not listed here. They stand above each page of their committee."),
   ];
   return { name: "Alarms", read };
 }

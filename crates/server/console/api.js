@@ -138,6 +138,12 @@ export const outcomeOf = (item) => ("proposal" in item ? item.outcome : item.tal
 export const executesAt = ({ outcome, lock }) =>
   outcome === "open" && lock?.approved_ms ? lock.approved_ms + lock.delay_ms : null;
 
+/**
+ * All that decides the clearance of an approval. A hold can begin and end within one epoch.
+ * @type {(live: LiveEpoch) => string}
+ */
+export const standingOf = (live) => `${live.generation_id} ${live.epoch} ${live.revocation}`;
+
 /** One committee's routes. */
 export class Committee {
   /** @type {Map<string, Promise<unknown>>} */

@@ -70,26 +70,54 @@ function warnings({ tally, votes }, { author, voters }, live) {
   ].filter((warning) => typeof warning === "string");
 }
 
-const HOLDS = new Map([
-  ["frozen", "the committee is frozen. It is held until a rotation unfreezes it"],
-  ["revoked", "it rests on a revoked key. Unfreezing does not release it"],
+/** The cause and the remedy for each `revocation` that a committee's read can show. */
+const REVOCATIONS = new Map([
+  [
+    "unfinished",
+    "the revocation of a key is unfinished. If its proposal is still open, wait until that executes. Otherwise revoke or pardon each reported key",
+  ],
+  [
+    "lost",
+    "a restore or a loss of data may have undone a revocation. Once proving is closed, revoke again each key that was stolen, and then pardon `lost`",
+  ],
 ]);
 
 /**
- * Why an approval must not be acted on, if it must not. The service judges that, and only "clear" will do.
- * @param {DecisionView} view
+ * What holds all of a committee's approvals, in the order of the client core's `Held`.
+ * @param {LiveEpoch} live
  */
-function hold({ tally: { outcome, clearance } }) {
-  if (outcome !== "approved" || clearance === "clear") return null;
+function committeeHold({ revocation = "", frozen }) {
+  const known = REVOCATIONS.get(revocation);
+  if (known) return known + (frozen ? ". The committee is also frozen, so it must thaw too" : "");
+  return frozen
+    ? "the committee is frozen. Revoke each key that was stolen, and then thaw it"
+    : "the service holds it, and has not yet said why";
+}
+
+/** @type {(view: DecisionView) => boolean} The service judges that, and only "clear" will do. */
+const isHeld = ({ tally }) => tally.outcome === "approved" && tally.clearance !== "clear";
+
+/**
+ * Why an approval must not be acted on, if it must not.
+ * @param {DecisionView} view
+ * @param {LiveEpoch} live
+ */
+function hold(view, live) {
+  if (!isHeld(view)) return null;
+  const { clearance } = view.tally;
+  const holds = new Map([
+    ["frozen", committeeHold(live)],
+    ["revoked", "it rests on a revoked key. This hold never ends"],
+  ]);
   const why = clearance
-    ? (HOLDS.get(clearance) ?? ["its clearance is ", unknownBadge(JSON.stringify(clearance))])
+    ? (holds.get(clearance) ?? ["its clearance is ", unknownBadge(JSON.stringify(clearance))])
     : "the service did not say that it is clear";
   return notice("bad", div("", el("strong", {}, "Do not act on this approval: "), why, "."));
 }
 
 /** @type {(view: DecisionView) => HTMLElement} */
 const verdict = (view) =>
-  hold(view) ? badge("bad", "approved, but HELD") : outcomeBadge(view.tally.outcome, "open");
+  isHeld(view) ? badge("bad", "approved, but HELD") : outcomeBadge(view.tally.outcome, "open");
 
 /** @type {(view: DecisionView) => Content} */
 const referenceOf = ({ reference }) =>
@@ -136,7 +164,7 @@ export async function decisionRow(committee, view, live, { isAway = false } = {}
       view.rule !== undefined && badge("plain", `rule ${view.rule}`),
       meter("Approvals", tally.approvals, tally.threshold),
     ),
-    hold(view),
+    hold(view, live),
     payload,
     referenceOf(view),
     isOpen && signers.clauses,
@@ -209,7 +237,7 @@ export async function wholeDecision(committee, view, live, { query }) {
   const epoch = link(committeeAddress(name, "epochs", tally.epoch), `Epoch ${tally.epoch}`);
   return [
     titleWithin(name, "decision", verdict(view)),
-    hold(view),
+    hold(view, live),
     interruption(tally.outcome),
     cautions.length > 0 && notice("warn", `Take care: ${cautions.join("; ")}.`),
     card("Payload", referenceOf(view), payload),

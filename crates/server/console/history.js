@@ -1,7 +1,7 @@
 // What a committee has decided and proposed, and which part of that may be missing.
 
 import { idIn } from "./addresses.js";
-import { outcomeOf } from "./api.js";
+import { outcomeOf, standingOf } from "./api.js";
 import { div, el, empty, notice } from "./dom.js";
 import { time } from "./format.js";
 import { titleWithin } from "./items.js";
@@ -51,7 +51,7 @@ const nothingFound = (gaps) => empty(gaps.length > 0 ? "None that is still kept.
  * @param {LiveEpoch} live
  */
 export async function endedRows(endings, live) {
-  const { latest, earlier, more, gaps } = await endings.read(live.epoch);
+  const { latest, earlier, more, gaps } = await endings.read(standingOf(live));
   const { own, notices } = await ownGaps(endings.committee, gaps);
   const isEmpty = latest.length + earlier.length === 0;
   return [
@@ -79,7 +79,7 @@ export function historyPage(committee, { query }) {
       : item;
   async function read() {
     const live = await committee.live();
-    const [under, atMs] = [`${live.generation_id} ${live.epoch}`, performance.now()];
+    const [under, atMs] = [standingOf(live), performance.now()];
     if (last?.under !== under || atMs - last.atMs >= SEARCH_EVERY_MS) {
       const dateMs = Date.now();
       last = { under, atMs, dateMs, found: await latestItems(committee, "/history", before, PAGE) };

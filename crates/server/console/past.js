@@ -74,7 +74,7 @@ export class Endings {
   #cursor = null;
   /** @type {Awaited<ReturnType<typeof latestItems>> | null} */
   #history = null;
-  #live = 0;
+  #live = "";
 
   /**
    * @param {Committee} committee
@@ -85,7 +85,7 @@ export class Endings {
     this.wanted = wanted;
   }
 
-  /** @param {number} live The live epoch. An ended item stays as it is, but for its clearance, which that decides. */
+  /** @param {string} live The committee's standing. An ended item stays as it is, but for its clearance, which that decides. */
   async read(live) {
     if (live !== this.#live) [this.#live, this.#history] = [live, null];
     await this.#catchUp();

@@ -67,6 +67,7 @@ interface Config {
 }
 
 interface Reports {
+  epoch: Epoch;
   stop_threshold: number;
   keys: { key: string; weight: number; by: string[]; implied_by: string[] }[];
 }
@@ -85,6 +86,8 @@ interface LiveEpoch extends Config {
   genesis: string;
   generation: number;
   generation_id?: string;
+  /** If this is present, every approval of the committee is held. */
+  revocation?: string;
 }
 
 interface CommitteeList {

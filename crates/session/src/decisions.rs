@@ -6,7 +6,7 @@ use crate::signing::{Act, MINUTE_MS, Signable, Signing};
 use crate::verified::read_error;
 use anyhow::{Context, Result, ensure};
 use quorate_client::guards::Hindsight;
-use quorate_client::{Committee, Permit, Permits, VerifiedCertificate};
+use quorate_client::{Committee, Held, Permit, Permits, VerifiedCertificate};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, CommitteeView, Outcome, Revocation};
 use quorate_protocol::{
@@ -40,6 +40,8 @@ pub struct Verdict {
     pub live: Arc<Epoch>,
     /// Nothing unless it is approved.
     pub clearance: Option<Clearance>,
+    /// The cause and the remedy, if that clearance holds it.
+    pub held: Option<Held>,
     /// How long a payment may rest on that read.
     pub permit: Permit,
 }
@@ -113,7 +115,7 @@ impl Session {
         permit: Permit,
         pin: &Committee,
     ) -> Result<Verdict> {
-        let mut clearance = None;
+        let (mut clearance, mut held) = (None, None);
         if certificate.outcome == Outcome::Approved {
             let (reader, captured) = (self.client()?.reader(), &certificate.epoch);
             reader
@@ -121,8 +123,9 @@ impl Session {
                 .await
                 .map_err(read_error)?;
             clearance = pin.clearance(certificate, Revocation::holds(view.revocation)?);
+            held = pin.held(certificate, view.revocation);
         }
-        Ok(Verdict { live: view.epoch, clearance, permit })
+        Ok(Verdict { live: view.epoch, clearance, held, permit })
     }
 
     /// It fails unless `new` has a reference, or says that it needs none.

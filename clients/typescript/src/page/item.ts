@@ -12,8 +12,6 @@ const REFRESH_EVERY_MS = 4000;
 const DEEDS = { approve: "approved", reject: "rejected", veto: "vetoed", withdraw: "withdrew" };
 const ENDINGS: Partial<Record<wire.Outcome | wire.Clearance, [Tone, string]>> = {
   clear: ["good", "It is approved."],
-  frozen: ["warn", "It is approved, but held until the committee thaws."],
-  revoked: ["bad", "It was approved with a stolen key, and is held for good."],
   executed: ["good", "It has taken effect."],
   expired: ["warn", "It has expired."],
   stale: ["warn", "Another change took effect first."],
@@ -55,6 +53,11 @@ function standing(review: wire.Review): Content {
 function news(review: wire.Review, own: wire.PublicKey): Content {
   const deeds = review.votes.flatMap((it) => (it.key === own ? [DEEDS[it.choice]] : []));
   const yours = deeds.length > 0 && `You ${deeds.join(" and ")} this. `;
+  if (review.subject === "decision" && review.held) {
+    const { why, remedy } = review.held;
+    const tone = review.clearance === "revoked" ? "bad" : "warn";
+    return notice(tone, yours, `It is approved, but HELD, since ${why}. `, small(remedy));
+  }
   if (review.outcome !== "open") {
     const ending = (review.subject === "decision" && review.clearance) || review.outcome;
     const [tone, text] = ENDINGS[ending] ?? ["warn", `It was ${review.outcome}.`];

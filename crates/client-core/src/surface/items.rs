@@ -2,7 +2,7 @@
 
 use super::task::{Ask, Host};
 use crate::error::require;
-use crate::{Committee, Error, Live, Reader, VerifiedCertificate};
+use crate::{Committee, Error, Held, Live, Reader, VerifiedCertificate};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Certificate;
@@ -50,6 +50,8 @@ pub(super) struct Ending {
     roster: Option<Arc<RosterHistory>>,
     /// That of an approval, by a signed read of the committee that followed all else, and whose permit is good.
     clearance: Option<Clearance>,
+    /// The cause and the remedy, if that clearance holds it.
+    held: Option<Held>,
 }
 
 #[derive(Deserialize)]
@@ -180,10 +182,13 @@ impl Reader<Host> {
         require!(has_ended, "the decision is said to have ended, but its certificate is open");
         proof.require_voters()?;
         let roster = self.history_for(&proof.receipt).await?;
-        let is_revoking = proof.outcome == Outcome::Approved
-            && Revocation::holds(self.attested(of).await?.0.revocation)?;
-        let clearance = of.clearance(&proof, is_revoking);
-        Ok(Some(Ending { proof: proof.marked(clearance), roster, clearance }))
+        let revocation = match proof.outcome {
+            Outcome::Approved => self.attested(of).await?.0.revocation,
+            _ => None,
+        };
+        let clearance = of.clearance(&proof, Revocation::holds(revocation)?);
+        let held = of.held(&proof, revocation);
+        Ok(Some(Ending { proof: proof.marked(clearance), roster, clearance, held }))
     }
 
     pub(super) async fn rotation(

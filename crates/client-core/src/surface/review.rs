@@ -3,8 +3,8 @@
 use super::items::Sought;
 use super::task::Host;
 use crate::error::invalid;
-use crate::guards::Hindsight;
-use crate::{Committee, Error, Reader, visible, words};
+use crate::guards::{Hindsight, reports_beside};
+use crate::{Committee, Error, Held, Reader, visible, words};
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, Outcome, ProposalView};
@@ -13,7 +13,8 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use std::sync::Arc;
 
-/// An item as one key should see it. All is verified, but for a proposal's votes and their effect.
+/// An item as one key should see it. All is verified, but for reports of theft, and a proposal's
+/// votes and their effect.
 #[derive(Serialize, JsonSchema)]
 pub struct Review {
     outcome: Outcome,
@@ -51,6 +52,8 @@ enum Matter {
         /// It has such escapes too.
         reference: Option<String>,
         clearance: Option<Clearance>,
+        /// Why an approval must not be acted on, and what ends that.
+        held: Option<Held>,
     },
     Proposal {
         /// Each is a mark, which is one of `+-~!`, a subject and a detail.
@@ -83,13 +86,17 @@ impl Reader<Host> {
     ) -> Result<Review, Error> {
         let mut review = if subject == Subject::Decision {
             let certificate = self.certificate(of, item.id).await?;
-            let may_be_revoking = self.live(of).await?.revocation.is_some();
-            of_decision(
-                &certificate,
-                of.head(),
-                of.clearance(&certificate, may_be_revoking),
-                voter,
-            )?
+            // A revocation ends the reports of its key, so they are read before the live epoch.
+            let reported = match certificate.outcome {
+                Outcome::Open => reports_beside(&certificate, &self.standing_reports(of).await?),
+                _ => Vec::new(),
+            };
+            let revocation = self.live(of).await?.revocation;
+            let clearance = of.clearance(&certificate, revocation.is_some());
+            let held = of.held(&certificate, revocation);
+            let mut review = of_decision(&certificate, of.head(), clearance, held, voter)?;
+            review.warnings.extend(reported);
+            review
         } else {
             let seen = self.rotation(of, item).await?;
             let parent = self.epoch(of, seen.proposal.body.next.number() - 1).await?;
@@ -116,6 +123,7 @@ fn of_decision(
     it: &Certificate,
     live: Arc<Epoch>,
     clearance: Option<Clearance>,
+    held: Option<Held>,
     voter: &PublicKey,
 ) -> Result<Review, Error> {
     let (open, jury) = (&it.open.body, it.jury().map_err(invalid)?);
@@ -138,7 +146,7 @@ fn of_decision(
         Err(_) => vec![hex::encode(&open.payload.0)],
     };
     let reference = open.reference.as_ref().map(|it| visible::line(it.as_str()).collect());
-    let matter = Matter::Decision { reference, lines, is_text: text.is_ok(), clearance };
+    let matter = Matter::Decision { reference, lines, is_text: text.is_ok(), clearance, held };
     let objection = Hindsight::of(it, live).objection(&it.epoch, &open.opener, voter);
     Ok(Review {
         outcome: it.outcome,

@@ -1,19 +1,24 @@
-//! Proposals that wait, recoveries, and proposals with a veto. All of it is the server's word.
+//! Proposals that wait, recoveries, proposals with a veto, and reports of theft. All of it is the server's word.
 
 use super::nothing;
 use crate::describe::{self, short};
 use crate::session::Session;
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use quorate_protocol::reply::ProposalView;
-use quorate_protocol::{Epoch, Name, Proposals, Reports};
+use quorate_client::guards::reports_beside;
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::{Outcome, ProposalView};
+use quorate_protocol::{Epoch, Failure, Name, Proposals, Refusal, Reports};
 use quorate_session::IN_FLIGHT;
 use quorate_session::error::all_reached;
 use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// An epoch can be read while its shard has no quorum, and its proposals cannot.
 const PATIENCE_BESIDE_AN_EPOCH: Duration = Duration::from_secs(3);
+
+const NOT_KNOWN: &str = "it is not known whether a key is reported";
 
 /// `quorate rotation alarms`.
 pub async fn run(session: &Session, committee: Option<Name>) -> Result<()> {
@@ -29,11 +34,34 @@ pub async fn run(session: &Session, committee: Option<Name>) -> Result<()> {
         let live = client.committee(view.proposal.body.next.committee()).await;
         describe(view, live.as_ref().ok().map(|it| &*it.epoch))
     });
-    let text: String = match session.options.json {
+    let mut text: String = match session.options.json {
         true => String::new(),
         false => described.buffered(IN_FLIGHT).collect().await,
     };
-    session.print(&json!({"proposals": proposals, "unreachable": unreachable}), || {
+    // The service lists reports only by committee, and a fleet can have millions of those.
+    let names = match committee {
+        Some(name) => BTreeSet::from([name]),
+        None => session.pins.names(session.cluster()?.network),
+    };
+    let hasty = client.with_deadline(PATIENCE_BESIDE_AN_EPOCH);
+    let reads = stream::iter(names).map(async |name| (name, hasty.reports(name).await));
+    let mut reports = BTreeMap::new();
+    for (name, read) in reads.buffered(IN_FLIGHT).collect::<Vec<_>>().await {
+        match read {
+            Ok(Reports { epoch, keys, .. }) if !keys.is_empty() => {
+                let line = |it| format!("ALARM: {name}: {}\n", describe::report(it, &epoch));
+                text.extend(keys.iter().map(line));
+                reports.insert(name, Some(keys));
+            }
+            Ok(_) | Err(Failure::Refused(Refusal::NoSuchCommittee)) => {}
+            Err(why) => {
+                text += &format!("WARNING: {name}: {NOT_KNOWN}: {why}\n");
+                reports.insert(name, None);
+            }
+        }
+    }
+    let json = json!({"proposals": proposals, "reports": reports, "unreachable": unreachable});
+    session.print(&json, || {
         if text.is_empty() { nothing("no alarms", &unreachable).into() } else { text }
     })?;
     all_reached(&unreachable)
@@ -76,8 +104,21 @@ pub async fn reports_of(session: &Session, live: &Epoch) -> Result<(Option<Repor
             let text = stop + &String::from_iter(lines);
             (Some(reports), text)
         }
-        Err(why) => (None, format!("WARNING: it is not known whether a key is reported: {why}\n")),
+        Err(why) => (None, format!("WARNING: {NOT_KNOWN}: {why}\n")),
     })
+}
+
+/// The warnings that standing reports add to the review of a decision, if it is open.
+pub async fn beside_decision(session: &Session, certificate: &Certificate) -> Result<String> {
+    if certificate.outcome != Outcome::Open {
+        return Ok(String::new());
+    }
+    let client = session.client()?.with_deadline(PATIENCE_BESIDE_AN_EPOCH);
+    let warnings = match client.reports(certificate.epoch.committee()).await {
+        Ok(reports) => reports_beside(certificate, &reports),
+        Err(why) => vec![format!("{NOT_KNOWN}: {why}")],
+    };
+    Ok(warnings.iter().map(|it| format!("WARNING: {it}\n")).collect())
 }
 
 fn describe(view: &ProposalView, live: Option<&Epoch>) -> String {

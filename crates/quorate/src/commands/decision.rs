@@ -1,5 +1,6 @@
 //! `quorate decision`.
 
+use super::alarms;
 use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, not_held, print_done};
 use crate::describe::{self, fields, moment, past_holder, short};
 use crate::exit::usage;
@@ -7,8 +8,8 @@ use crate::session::Session;
 use crate::signing::Offline;
 use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
-use quorate_client::VerifiedCertificate;
 use quorate_client::guards::Hindsight;
+use quorate_client::{Held, VerifiedCertificate};
 use quorate_crypto::PublicKey;
 use quorate_daemons::lines::with_hindsight;
 use quorate_protocol::proof::Certificate;
@@ -134,14 +135,14 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::Certificate { target, out } => {
             let certificate = fetch(session, &target).await?;
-            let Verdict { clearance, .. } = session.verdict(&certificate).await?;
+            let verdict = session.verdict(&certificate).await?;
             let mut portable = session.portable(&certificate, &certificate.receipt).await?;
             // A freeze ends, and the file must then still verify as approved.
-            portable.clearance = clearance.filter(|it| *it == Clearance::Revoked);
+            portable.clearance = verdict.clearance.filter(|it| *it == Clearance::Revoked);
             let Some(path) = out else { return terminal::print_json(&portable) };
             files::write_json(&path, &portable)?;
             session.print(&json!({"file": path, "outcome": certificate.outcome}), || {
-                format!("wrote {}: {}", path.display(), headline(&certificate, clearance))
+                format!("wrote {}: {}", path.display(), judged(&certificate, &verdict))
             })
         }
     }
@@ -156,8 +157,7 @@ async fn wait(session: &Session, wait: Wait) -> Result<()> {
     wait.bound(session.client()?.wait_decision(committee, id)).await?;
     let certificate = session.decision(committee, id).await?;
     let mut verdict = session.verdict_for_paying(&certificate).await?;
-    session
-        .print(&to_json(&certificate, &verdict), || headline(&certificate, verdict.clearance))?;
+    session.print(&to_json(&certificate, &verdict), || judged(&certificate, &verdict))?;
     succeeded(certificate.outcome).and(not_held(verdict.clearance))?;
     // The exit code is the act, and the output may have waited for its reader.
     if !verdict.permit.is_good() {
@@ -169,6 +169,7 @@ async fn wait(session: &Session, wait: Wait) -> Result<()> {
 fn to_json(certificate: &Certificate, verdict: &Verdict) -> serde_json::Value {
     let mut json = with_hindsight(certificate, &verdict.live);
     json["clearance"] = json!(verdict.clearance);
+    json["held"] = json!(verdict.held);
     json
 }
 
@@ -181,8 +182,12 @@ struct Listed<'a> {
 async fn print(session: &Session, certificate: &VerifiedCertificate) -> Result<()> {
     let verdict = session.verdict(certificate).await?;
     let hindsight = Hindsight::of(certificate, verdict.live.clone());
+    let reported = match session.options.json {
+        true => String::new(),
+        false => alarms::beside_decision(session, certificate).await?,
+    };
     session.print(&to_json(certificate, &verdict), || {
-        show_as(certificate, &hindsight, verdict.clearance)
+        show_under(judged(certificate, &verdict), certificate, &hindsight) + &reported
     })
 }
 
@@ -226,8 +231,13 @@ async fn open(session: &Session, args: Open) -> Result<()> {
 
 async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
     let certificate = fetch(session, &ballot.target).await?;
+    // A rejection may race a thief, so it waits for no further read.
+    let reported = match choice {
+        Choice::Approve => alarms::beside_decision(session, &certificate).await?,
+        _ => String::new(),
+    };
     let item = session.draft_vote(certificate, choice, ballot.offline.signing()).await?;
-    print_done(session, session.ask_and_send_one(item, "", &ballot.offline).await?)
+    print_done(session, session.ask_and_send_one(item, &reported, &ballot.offline).await?)
 }
 
 fn headline(certificate: &Certificate, clearance: Option<Clearance>) -> String {
@@ -240,15 +250,22 @@ fn headline(certificate: &Certificate, clearance: Option<Clearance>) -> String {
     )
 }
 
-pub fn show(certificate: &Certificate, hindsight: &Hindsight) -> String {
-    show_as(certificate, hindsight, certificate.clearance(&hindsight.live))
+/// The headline, with the cause and the remedy of any hold.
+fn judged(certificate: &Certificate, verdict: &Verdict) -> String {
+    let line = headline(certificate, None);
+    match &verdict.held {
+        Some(Held { why, remedy, .. }) => format!("{line}; but HELD, since {why}. {remedy}"),
+        None => line,
+    }
 }
 
-fn show_as(
-    certificate: &Certificate,
-    hindsight: &Hindsight,
-    clearance: Option<Clearance>,
-) -> String {
+/// A decision as of an epoch alone, with no read of its committee.
+pub fn show(certificate: &Certificate, hindsight: &Hindsight) -> String {
+    let clearance = certificate.clearance(&hindsight.live);
+    show_under(headline(certificate, clearance), certificate, hindsight)
+}
+
+fn show_under(headline: String, certificate: &Certificate, hindsight: &Hindsight) -> String {
     let (open, epoch, cast) = (&certificate.open.body, &*certificate.epoch, votes(certificate));
     let name = |key: &PublicKey| past_holder(key, epoch, &hindsight.live);
     let mut facts = vec![
@@ -269,7 +286,7 @@ fn show_as(
         warnings = hindsight.warnings(epoch, &open.opener);
     }
     let payload = describe::payload(&open.payload);
-    format!("{}\n{}{payload}{warnings}", headline(certificate, clearance), fields(facts))
+    format!("{headline}\n{}{payload}{warnings}", fields(facts))
 }
 
 fn table(

@@ -47,9 +47,9 @@ pub enum Command {
     Wait(Wait),
     /// List a committee's pending proposals
     List(List),
-    /// List the proposals that wait, are recoveries or have a veto
+    /// List the proposals that wait, are recoveries or have a veto, and the reports of theft
     Alarms {
-        /// [default: every committee]
+        /// [default: the proposals of every committee, and the reports of those that this machine has pinned]
         #[arg(value_parser = edits::name)]
         committee: Option<Name>,
     },

@@ -519,6 +519,23 @@ void test("reports, their freeze, a barred thaw and a pardon are shown", async (
   assert.doesNotMatch(await textOf(main), /Reported as stolen|unknown to this console/);
 });
 
+void test("an open page holds an approval while a revocation waits, and says why", async () => {
+  await found("revoking", "--rotation-delay", "30d");
+  const id = await as("alice", "decision", "open", "revoking", "Rent", "--reference", "Rent");
+  await as("alice carol dana", "decision", "approve", "revoking", id);
+  await visit("committees/revoking");
+  assert.doesNotMatch(await textOf(item("Rent")), /HELD/);
+  await assert.rejects(propose("alice carol dana", "revoking", "--revoke", "bob.pub"), /only part/);
+  const revocation = await as("alice", "rotation", "alarms", "revoking");
+  await item("Rent").filter({ hasText: "HELD" }).waitFor();
+  assert.match(await textOf(item("Rent")), /the revocation of a key is unfinished/);
+  assert.doesNotMatch(await textOf(item("Rent")), /frozen/);
+
+  await visit(`committees/revoking/decisions/${id}`);
+  await banner.getByText("revoking: reported as stolen: bob's key").waitFor();
+  await as("alice carol dana erin", "rotation", "veto", "revoking", revocation);
+});
+
 void test("rules, their clauses' counts and their changes are shown", async () => {
   const members = "alice.pub bob.pub carol.pub dana.pub --opener erin.pub".split(" ");
   const rule = "--rule=large=1 of erin; 1 of alice,bob except opener; 1 of carol,dana";

@@ -24,6 +24,7 @@ impl Desk {
         self.exits(code, &format!("quorate decision wait treasury {id}"), "");
         let shown = self.json(&format!("quorate decision show treasury {id}"));
         assert_eq!(shown["clearance"], expected.to_string());
+        assert_eq!(shown["held"]["cause"], serde_json::json!(cause));
         let first_turn = async {
             let file = ClusterFile::load(self.path("net/cluster.toml"))?;
             let client = Client::new(&file, Default::default())?;
@@ -31,7 +32,12 @@ impl Desk {
             let pin = client.reader().committee("treasury".parse()?, genesis, None).await?;
             let certificate = client.reader().certificate(&pin, id.parse()?).await?;
             let live = client.reader().live(&pin).await?;
-            assert_eq!(pin.held(&certificate, live.revocation).map(|it| it.cause), cause);
+            let held = pin.held(&certificate, live.revocation);
+            assert_eq!(held.as_ref().map(|it| it.cause), cause);
+            if let Some(it) = held {
+                let answer = format!("HELD, since {}. {}", it.why, it.remedy);
+                self.exits(HELD, &format!("quorate decision wait treasury {id}"), &answer);
+            }
             let mut feed =
                 client.approvals_of([pin], Default::default(), Default::default()).await?;
             match feed.next().await? {
@@ -123,7 +129,7 @@ fn nor_after_a_restart_has_cancelled_it() {
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
     assert_eq!(desk.execute(HELD, "", "waiting to revoke a key"), NOTHING);
     desk.exits(HELD, &format!("quorate decision wait treasury {id}"), "revocation");
-    desk.exits(0, "quorate committee show treasury", "revocation is unfinished");
+    desk.exits(0, "quorate committee show treasury", "the revocation of a key is unfinished");
 
     desk.rotate("--revoke carol.pub");
     assert_eq!(desk.execute(HELD, "", "revoked"), ["rent"]);

@@ -187,3 +187,28 @@ fn a_report_reaches_a_watch_that_is_new_or_has_lost_its_cursor() {
     }
     assert!(!desk.ok(&watch(&old[0], 0)).contains("REPORTED"));
 }
+
+#[test]
+fn a_report_that_froze_nothing_shows_in_an_approvals_review_and_among_the_alarms() {
+    let desk = treasury(ONE_NODE);
+    let open = |who| {
+        let opened = desk.json(&format!("quorate decision open treasury pay -k {who}.key"));
+        opened["id"].as_str().unwrap().to_owned()
+    };
+    let (loot, rent) = (open("carol"), open("alice"));
+    desk.ok("quorate key revoke carol.pub --freeze --out reports.json -p bob");
+    desk.exits(10, "quorate sign reports.json -p bob -y && quorate submit reports.json", "");
+    assert!(!is_frozen(&desk, "treasury"));
+
+    let report = "carol's key is reported as stolen by bob";
+    let rests = format!("WARNING: this decision RESTS ON A REPORTED KEY, since {report}");
+    desk.exits(0, &format!("quorate decision show treasury {loot}"), &rests);
+    let approve = |id| format!("quorate decision approve treasury {id} -p alice -y");
+    desk.exits(0, &approve(&loot), &rests);
+    desk.exits(0, &approve(&rent), &format!("WARNING: {report}"));
+    for which in ["", "treasury"] {
+        let alarms = format!("quorate rotation alarms {which}");
+        desk.exits(0, &alarms, &format!("ALARM: treasury: {report}"));
+        assert_eq!(desk.json(&alarms)["reports"]["treasury"][0]["weight"], 1);
+    }
+}
