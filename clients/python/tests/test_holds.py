@@ -60,6 +60,7 @@ def test_a_wait_raises_for_an_approval_that_is_held(committee, rotate, alice, bo
     with pytest.raises(Held) as held:
         sound.wait(30)
     assert (held.value.clearance, held.value.certificate.id) == ("frozen", sound.id)
+    assert held.value.reason["cause"] == "frozen" and "--unfreeze" in str(held.value)
     rotate(frozen=False)
     rotate(remove=["bob"])
     assert stolen.wait(30).outcome == "approved"
