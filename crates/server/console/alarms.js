@@ -107,8 +107,8 @@ export class Banner {
           "",
           this.#lines(startedMs, isCut),
           this.#cancellations(),
-          this.#reports?.cloneNode(true),
           doubt && notKnown(doubt, "Alarms"),
+          this.#reports?.cloneNode(true),
         ),
       );
     };
