@@ -48,6 +48,10 @@ pub struct LiveEpoch {
     pub pardon: Option<Pardon>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rules: Vec<quorate_protocol::Rule>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub policy: Option<Hash>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stoppers: Vec<Name>,
 }
 
 impl From<&CommitteeView> for LiveEpoch {
@@ -66,6 +70,8 @@ impl From<&CommitteeView> for LiveEpoch {
             reported,
             pardon,
             rules,
+            policy,
+            stoppers,
         } = epoch.config().clone();
         Self {
             committee: epoch.committee(),
@@ -88,6 +94,8 @@ impl From<&CommitteeView> for LiveEpoch {
             reported,
             pardon,
             rules,
+            policy,
+            stoppers,
         }
     }
 }

@@ -101,7 +101,16 @@ impl Samples {
         let safeguards =
             self.maybe(Safeguards { rotation_delay_ms: 5000, veto_threshold: 1, recovery });
         let revoked = (0..self.any::<u8>() % 3).map(|_| self.key()).collect();
-        let config = Config { frozen: self.any(), safeguards, revoked, ..Config::new(members, 1) };
+        let (policy, stoppers) =
+            (self.maybe(self.hash()), Vec::from_iter(self.maybe(members[0].name)));
+        let config = Config {
+            frozen: self.any(),
+            safeguards,
+            revoked,
+            policy,
+            stoppers,
+            ..Config::new(members, 1)
+        };
         let first = Epoch::first(self.hash(), self.name(), config.clone()).unwrap();
         Arc::new(if self.any() { first } else { first.successor(config).unwrap() })
     }

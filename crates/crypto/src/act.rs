@@ -16,6 +16,11 @@ pub(crate) enum Act<'a> {
         action: &'static str,
         id: &'a [u8],
     },
+    /// A rejection of a decision that says why.
+    Object {
+        id: &'a [u8],
+        reason: &'a str,
+    },
     /// A proposal, or a vote on one.
     Rotate {
         action: &'static str,
@@ -44,6 +49,10 @@ impl<'a> Act<'a> {
             b"open\0" => Self::Decide { action: "open", id: from.raw(ID_BYTES)? },
             b"propose\0" => Self::Rotate { action: "propose", id: from.raw(ID_BYTES)? },
             b"vote\0" => Self::vote(&mut from)?,
+            b"reasoned-vote\0" => {
+                let (_epoch, id) = (from.raw(HASH_BYTES)?, from.raw(ID_BYTES)?);
+                Self::Object { id, reason: crate::reason::read(&mut from)? }
+            }
             b"found\0" => Self::Found { genesis: from.raw(HASH_BYTES)? },
             b"report\0" => {
                 let (_genesis, _since) = (from.raw(HASH_BYTES)?, from.number()?);

@@ -59,7 +59,7 @@ impl Batch {
         let sibling = |(height, place): (usize, usize)| self.levels[height][place ^ 1];
         let siblings = &Vec::from_iter(paired_places(count, index).map(sibling));
         let path = Some(Path { count, index, siblings });
-        let envelope = Envelope { path, open: None, ..over_root.parts() };
+        let envelope = Envelope { path, open: None, reason: None, ..over_root.parts() };
         envelope.around(over_root.bare()).expect("each of its parts is well formed")
     }
 }

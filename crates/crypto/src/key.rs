@@ -191,7 +191,9 @@ impl PublicKey {
 
     /// The same, with the reason for a refusal.
     pub fn check(&self, message: &[u8], signature: &Signature) -> Result<(), SignatureError> {
-        let Envelope { assertion, open, path } = signature.parts();
+        let Envelope { reason, assertion, open, path } = signature.parts();
+        let reasoned = reason.map(|reason| crate::reason::message(reason, message)).transpose()?;
+        let message = reasoned.as_deref().unwrap_or(message);
         let root = path.map(|path| path.lead_from(message)).transpose()?;
         let message = root.as_deref().unwrap_or(message);
         let is_signed = match (&self.0, assertion, open) {

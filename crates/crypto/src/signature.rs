@@ -6,7 +6,7 @@
 use crate::batch::Path;
 use crate::passkey::Assertion;
 use crate::reader::{Reader, put_bytes};
-use crate::{Algorithm, PublicKey, fixed};
+use crate::{Algorithm, PublicKey, Reason, fixed, reason};
 use serde::de::{Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{fmt, str::FromStr, sync::Arc};
@@ -14,6 +14,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 const ASSERTION: u8 = 1;
 const OPEN: u8 = 2;
 const PATH: u8 = 3;
+const REASON: u8 = 4;
 
 /// An Ed25519 signature or ECDSA's `r` and `s`, with a well-formed envelope or none.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -57,11 +58,17 @@ pub enum SignatureError {
     OtherOpen,
     #[error("a wallet signs only what a member can")]
     NotAnAct,
+    #[error("a reason is one line of text, of 1 to {} bytes", Reason::MAX_BYTES)]
+    Reason,
+    #[error("only the rejection of a decision can have a reason")]
+    NoRejection,
 }
 
 /// The parts of an envelope, in the order of their bytes.
 #[derive(Default, Clone, Copy)]
 pub(crate) struct Envelope<'a> {
+    /// Why the signer rejects a decision.
+    pub reason: Option<&'a str>,
     pub assertion: Option<Assertion<'a>>,
     /// The canonical bytes of the open whose fields a wallet displayed.
     pub open: Option<&'a [u8]>,
@@ -71,6 +78,9 @@ pub(crate) struct Envelope<'a> {
 impl<'a> Envelope<'a> {
     fn read(bytes: &'a [u8]) -> Option<Self> {
         let (mut from, mut parts) = (Reader(bytes), Self::default());
+        if from.skip(&[REASON]) {
+            parts.reason = Some(reason::read(&mut from)?);
+        }
         if from.skip(&[OPEN]) {
             parts.open = Some(from.bytes().filter(|it| it.len() <= Signature::MAX_OPEN_BYTES)?);
             return from.0.is_empty().then_some(parts);
@@ -78,7 +88,7 @@ impl<'a> Envelope<'a> {
         if from.skip(&[ASSERTION]) {
             parts.assertion = Some(Assertion::new(from.bytes()?, from.bytes()?).ok()?);
         }
-        if from.skip(&[PATH]) {
+        if parts.reason.is_none() && from.skip(&[PATH]) {
             parts.path = Some(Path::read(&mut from)?);
         }
         from.0.is_empty().then_some(parts)
@@ -87,6 +97,10 @@ impl<'a> Envelope<'a> {
     /// The signature that has these parts after `bare`.
     pub fn around(self, bare: &[u8; Signature::BARE_BYTES]) -> Result<Signature, SignatureError> {
         let mut to = bare.to_vec();
+        if let Some(reason) = self.reason {
+            to.push(REASON);
+            put_bytes(reason.as_bytes(), &mut to);
+        }
         if let Some(assertion) = self.assertion {
             to.push(ASSERTION);
             assertion.write(&mut to);
@@ -144,18 +158,29 @@ impl Signature {
         if self.is_bare() { None } else { self.parts().open }
     }
 
+    /// The reason that was signed with a rejection, if any was. Escape it before it is shown.
+    #[inline]
+    pub fn reason(&self) -> Option<&str> {
+        if self.is_bare() { None } else { self.parts().reason }
+    }
+
+    /// Makes the signature of a rejection from one over that [reason's message](Reason::message).
+    pub fn with_reason(&self, reason: &Reason) -> Result<Self, SignatureError> {
+        Envelope { reason: Some(reason.as_str()), ..self.parts() }.around(self.bare())
+    }
+
     /// How it is kept beside its decision's open, of which a wallet's envelope is only a copy.
     pub fn without_open(&self) -> Self {
-        self.parts().open.map_or_else(|| self.clone(), |_| Self::from(*self.bare()))
+        Envelope { open: None, ..self.parts() }.around(self.bare()).expect("the rest is unchanged")
     }
 
     /// Undoes [`Self::without_open`] for a signature by `key`. `open` gives the canonical bytes.
     #[inline]
     pub fn with_open(&self, key: &PublicKey, open: impl FnOnce() -> Vec<u8>) -> Self {
-        if key.algorithm() != Algorithm::Ethereum || !self.is_bare() {
+        if key.algorithm() != Algorithm::Ethereum || self.open().is_some() {
             return self.clone();
         }
-        let enveloped = Envelope { open: Some(&open()), ..Envelope::default() }.around(self.bare());
+        let enveloped = Envelope { open: Some(&open()), ..self.parts() }.around(self.bare());
         // No such signature verifies, and no open that is too long for an envelope is valid.
         enveloped.unwrap_or_else(|_| self.clone())
     }

@@ -31,18 +31,22 @@ pub struct TypedData<'a> {
 impl<'a> TypedData<'a> {
     /// An open, or a vote on a decision, needs the canonical bytes of that `open`. No other message takes them.
     pub fn new(message: &'a [u8], open: Option<&'a [u8]>) -> Result<Self, SignatureError> {
+        let decision = |action: Cow<'a, str>, id| {
+            let fields = open.and_then(|open| OpenFields::of(open, id));
+            let fields = fields.ok_or(SignatureError::OtherOpen)?;
+            let shown = vec![
+                ("action", action),
+                ("committee", legible(fields.committee)),
+                ("reference", legible(fields.reference)),
+                ("rule", legible(fields.rule)),
+                ("payload", legible(fields.payload)),
+            ];
+            Ok(Self { name: "Decision", shown, message, open })
+        };
         let (action, subject) = match Act::of(message).ok_or(SignatureError::NotAnAct)? {
-            Act::Decide { action, id } => {
-                let fields = open.and_then(|open| OpenFields::of(open, id));
-                let fields = fields.ok_or(SignatureError::OtherOpen)?;
-                let shown = vec![
-                    ("action", action.into()),
-                    ("committee", legible(fields.committee)),
-                    ("reference", legible(fields.reference)),
-                    ("rule", legible(fields.rule)),
-                    ("payload", legible(fields.payload)),
-                ];
-                return Ok(Self { name: "Decision", shown, message, open });
+            Act::Decide { action, id } => return decision(action.into(), id),
+            Act::Object { id, reason } => {
+                return decision(format!("reject: {}", legible(reason.as_bytes())).into(), id);
             }
             _ if open.is_some() => return Err(SignatureError::WrongEnvelope),
             Act::Rotate { action, id } => (action, hex::encode(id)),

@@ -48,7 +48,7 @@ pub enum Refusal {
     NotAnOpener { epoch: EpochNumber },
     #[error("this key has no vote in epoch {epoch}")]
     NotAVoter { epoch: EpochNumber },
-    #[error("only the opener or proposer may withdraw")]
+    #[error("only the opener or proposer may withdraw, and only a stopper may stop a decision")]
     NotTheAuthor,
     #[error("this key has already voted ({choice:?}), and votes are final")]
     AlreadyVoted { choice: Choice },

@@ -303,7 +303,7 @@ pub struct Certificate {
     pub approvals: Vec<Endorsement>,
     /// The votes against it.
     pub rejections: Vec<Endorsement>,
-    /// The opener's, if it withdrew.
+    /// The opener's or a stopper's, if it was withdrawn.
     pub withdrawal: Option<Endorsement>,
     /// A node's word that the service ran it, in this epoch and with this outcome.
     pub receipt: Receipt,
@@ -473,7 +473,7 @@ impl Certificate {
         let jury = captured.jury(open).map_err(|_| ProofError::WrongRule)?;
         let supported = match (self.counted_by(jury).outcome, self.outcome) {
             (Outcome::Open, Outcome::Withdrawn) => {
-                self.withdrawal.as_ref().is_some_and(|by| by.key == open.opener)
+                self.withdrawal.as_ref().is_some_and(|by| jury.may_withdraw(&by.key))
             }
             (Outcome::Open, Outcome::Expired | Outcome::Interrupted) => true,
             (counted, claimed) => counted == claimed,

@@ -2,7 +2,7 @@
 
 use crate::canonical::Canonical;
 use crate::{Endorsement, Epoch, Generation, GenerationId, Millis, Name, Payload, Reference};
-use quorate_crypto::{Hash, PublicKey, SecretKey, Signature, fixed_bytes, hex_schema};
+use quorate_crypto::{Hash, PublicKey, Reason, SecretKey, Signature, fixed_bytes, hex_schema};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -162,6 +162,15 @@ impl Open {
         Vote::signed_by(Subject::Decision, epoch, self.id(), choice, key.public_key(), sign)
     }
 
+    /// A rejection of it that says why.
+    pub fn reject(&self, epoch: &Epoch, reason: &Reason, key: &SecretKey) -> Vote {
+        let sign = |rejection: &[u8]| {
+            let message = reason.message(rejection).expect("it rejects a decision");
+            self.sign_about(&message, key).with_reason(reason).expect("it is in no batch")
+        };
+        Vote::signed_by(Subject::Decision, epoch, self.id(), Choice::Reject, key.public_key(), sign)
+    }
+
     /// A wallet cannot sign about an open that is too large, and the service refuses that for its size.
     fn sign_about(&self, message: &[u8], key: &SecretKey) -> Signature {
         key.sign_about(message, Some(&self.canonical_bytes())).unwrap_or(Signature::ZERO)
@@ -243,7 +252,7 @@ pub enum Choice {
     Approve = 1,
     /// Counts against the item.
     Reject = 2,
-    /// Only for the opener or proposer.
+    /// Only for the opener or proposer, and on a decision also for a stopper.
     Withdraw = 3,
     /// Only on a proposal that has to wait, by a voter of the epoch that it would replace. It
     /// counts apart from that key's approval or rejection, so an approver can still veto.

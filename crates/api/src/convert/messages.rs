@@ -145,7 +145,7 @@ structs! {
     Member { name, key, weight, may_open }
     Config {
         members, threshold, rotation_threshold, max_life_ms, frozen, safeguards, revoked,
-        stop_threshold, reported, pardon, rules
+        stop_threshold, reported, pardon, rules, policy, stoppers
     }
     Rule { name, clauses }
     Clause { need, members, except_opener }

@@ -36,6 +36,9 @@ pub mod since {
     /// Nodes agree on each write-off and revival before it is in force.
     pub const AGREED_GIVE_UPS: Level = 8;
 
+    /// An epoch may have a policy's hash and stoppers, and a rejection a reason.
+    pub const GOVERNED_PAYMENTS: Level = 8;
+
     /// Stores keep their long lists in rolls, and archive files list their committees.
     pub const STORE_SUMMARIES: Level = 8;
 }

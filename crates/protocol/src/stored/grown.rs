@@ -63,6 +63,15 @@ enum Rest {
         Reporting,
         #[serde(with = "V1")] Vec<crate::Rule>,
     ),
+    /// Since version 8. It ends with a policy's hash and the stoppers.
+    Paying(
+        bool,
+        #[serde(with = "V1")] Option<crate::Safeguards>,
+        BTreeSet<PublicKey>,
+        Reporting,
+        #[serde(with = "V1")] Vec<crate::Rule>,
+        (Option<Hash>, Vec<Name>),
+    ),
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -117,12 +126,18 @@ impl<const N: u8> Write<N> for crate::Config {
             reported,
             pardon,
             rules,
+            policy,
+            stoppers,
         } = self;
         let (frozen, safeguards, revoked) = (*frozen, safeguards.clone(), revoked.clone());
         let (stop_threshold, reported, pardon) =
             (*stop_threshold, reported.clone(), pardon.clone().into());
         let reporting = Reporting { stop_threshold, reported, pardon };
         let rest = match (safeguards, frozen) {
+            (safeguards, _) if self.governs_payments() => {
+                let payments = (*policy, stoppers.clone());
+                Rest::Paying(frozen, safeguards, revoked, reporting, rules.clone(), payments)
+            }
             (safeguards, _) if !rules.is_empty() => {
                 Rest::Ruled(frozen, safeguards, revoked, reporting, rules.clone())
             }
@@ -143,6 +158,7 @@ impl<const N: u8> Read<N> for crate::Config {
         let Config { members, threshold, rotation_threshold, max_life_ms, rest } =
             Config::deserialize(from)?;
         let (mut reporting, mut rules) = (Reporting::default(), Vec::new());
+        let (mut policy, mut stoppers) = (None, Vec::new());
         let (frozen, safeguards, revoked) = match rest {
             Rest::Plain => (false, None, BTreeSet::new()),
             Rest::Frozen => (true, None, BTreeSet::new()),
@@ -154,6 +170,10 @@ impl<const N: u8> Read<N> for crate::Config {
             }
             Rest::Ruled(frozen, safeguards, revoked, stored, named) => {
                 (reporting, rules) = (stored, named);
+                (frozen, safeguards, revoked)
+            }
+            Rest::Paying(frozen, safeguards, revoked, stored, named, payments) => {
+                (reporting, rules, (policy, stoppers)) = (stored, named, payments);
                 (frozen, safeguards, revoked)
             }
         };
@@ -170,6 +190,8 @@ impl<const N: u8> Read<N> for crate::Config {
             reported,
             pardon: pardon.into(),
             rules,
+            policy,
+            stoppers,
         })
     }
 }

@@ -6,6 +6,7 @@
 
 use super::committee::KeptEpoch;
 use super::{LogIndex, Serial, ShardState, Slot};
+use quorate_planted::planted;
 use quorate_protocol::{Open, Refusal};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -61,10 +62,12 @@ impl ShardState {
         self.saved.reconciling.first_proposal = self.saved.next_proposal;
     }
 
-    /// The committee has rotated by this proposal.
+    /// The committee has rotated by this proposal. An [edit](super::edits) of its policy is no word of a check.
     pub(super) fn release_references(&mut self, slot: Slot, proposal: Serial) {
+        let is_edit = self.live_in(slot).edits_policy(&self.saved.proposals[&proposal].parent)
+            && !planted!("edit-lifts-the-hold-on-references");
         let Reconciling { held, first_proposal, .. } = &mut self.saved.reconciling;
-        if proposal >= *first_proposal {
+        if proposal >= *first_proposal && !is_edit {
             held.remove(&slot);
         }
     }

@@ -1,6 +1,6 @@
 //! Promise U: in one committee, at most one decision with a given reference is ever approved.
 //!
-//! A reference is *taken* while its latest decision is open, approved or interrupted. Every replica
+//! A reference is *taken* while its latest decision is open, approved, interrupted or stopped. Every replica
 //! checks that as it applies an open, against the decisions that no checkpoint has archived. The rest
 //! are on disk, so the leader *screens* the open against them before it logs it. Nothing falls between
 //! the two: a checkpoint archives only what had ended when the leader logged that checkpoint, so before
@@ -94,7 +94,15 @@ impl Decision {
         self.claim.as_ref().map(|claim| &claim.reference)
     }
 
-    /// An interrupted one may have been approved in a lost part of the log.
+    /// Whether a stopper has withdrawn it, and not its opener.
+    fn is_stopped(&self) -> bool {
+        self.outcome == Outcome::Withdrawn
+            && self.votes.choice_of(self.opener, true).is_none()
+            && !planted!("stop-frees-the-reference")
+    }
+
+    /// An interrupted one may have been approved in a lost part of the log. A stopped one must not be
+    /// opened again by a backend's retry.
     fn keeps_reference(&self) -> bool {
         if planted!("interrupted-decision-frees-its-reference")
             && self.outcome == Outcome::Interrupted
@@ -102,6 +110,7 @@ impl Decision {
             return false;
         }
         !matches!(self.outcome, Outcome::Rejected | Outcome::Withdrawn | Outcome::Expired)
+            || self.is_stopped()
     }
 
     fn keeps_reference_for_good(&self) -> bool {

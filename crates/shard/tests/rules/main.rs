@@ -14,6 +14,7 @@ mod horizons;
 mod lineage;
 mod model;
 mod named_rules;
+mod payments;
 mod proofs;
 mod public_bugs;
 mod reconciling;

@@ -55,8 +55,12 @@ fn restore(shard: &mut Shard) {
 }
 
 pub fn rotate(shard: &mut Shard) {
+    rotate_to(shard, config("a", 1));
+}
+
+fn rotate_to(shard: &mut Shard, next: Config) {
     let live = shard.live();
-    let (Request::Propose(signed), mut item) = shard.proposing(&live, 'a', config("a", 1)) else {
+    let (Request::Propose(signed), mut item) = shard.proposing(&live, 'a', next) else {
         unreachable!()
     };
     let mut proposal = signed.body;
@@ -80,6 +84,19 @@ fn a_salvage_under_format_3_holds_references_from_the_upgrade_on() {
     assert!(is_held(&mut shard, "17"));
     rotate(&mut shard);
     assert!(!is_held(&mut shard, "19"));
+}
+
+#[test]
+fn an_edit_of_the_policy_lifts_no_hold() {
+    let mut shard = Shard::new("a", 1);
+    salvage(&mut shard);
+    let edited = |text: &str| crate::payments::under(text, config("a", 1));
+    for next in [edited("first"), edited("second"), config("a", 1), edited("third")] {
+        rotate_to(&mut shard, next);
+        assert!(is_held(&mut shard, "17"));
+    }
+    rotate_to(&mut shard, edited("third"));
+    assert!(!is_held(&mut shard, "17"));
 }
 
 #[test]

@@ -31,7 +31,7 @@ impl ProposalState {
     }
 
     /// Its suspects, but for one that its nonce only accuses.
-    pub(super) fn revoked_keys(&self) -> Vec<Suspect> {
+    pub(in crate::state) fn revoked_keys(&self) -> Vec<Suspect> {
         let (next, mut keys) = (self.next(), self.suspects());
         let revocations = next.revocations();
         keys.retain(|it| revocations.covers(it));
@@ -40,7 +40,10 @@ impl ProposalState {
 }
 
 impl ShardState {
-    pub(super) fn waiting_revocations(&self, slot: Slot) -> impl Iterator<Item = &ProposalState> {
+    pub(in crate::state) fn waiting_revocations(
+        &self,
+        slot: Slot,
+    ) -> impl Iterator<Item = &ProposalState> {
         let rivals = self.committee(slot).rivals.iter();
         rivals.map(|serial| &*self.saved.proposals[serial]).filter(|it| it.waits_to_revoke())
     }
