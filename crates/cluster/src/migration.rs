@@ -32,6 +32,14 @@ pub fn migrate(config_files: &[PathBuf], agrees: bool) -> Result<String> {
     for OldNode { config, level, .. } in &nodes {
         writeln!(out, "node {}: level {level}, in {}", config.id, config.data_dir.display())?;
     }
+    for OldNode { config, .. } in nodes.iter().filter(|it| it.has_missed_a_start) {
+        writeln!(
+            out,
+            "WARNING: the files of node {} are older than its last start, so they are an old copy, and will \
+             count as an empty disk. Mount its disk first, or unmount that if the node has run without it",
+            config.id
+        )?;
+    }
     writeln!(out, "{}{TERMS}", Review::of(&nodes))?;
     if !agrees {
         bail!("nothing was changed; run this again with --yes to migrate");

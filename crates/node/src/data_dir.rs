@@ -3,6 +3,7 @@
 use crate::owner::OWNER;
 use crate::private;
 use anyhow::{Context, Result, ensure};
+use quorate_core::LOG_DIR;
 use quorate_core::directory::{Contents, Token};
 use quorate_store::FileName;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
+use std::time::SystemTime;
 
 pub const WITNESS_STORE: &str = "witness";
 /// Lies in the witness's store while that has no file of its own, which is until its node has met the others.
@@ -87,6 +89,20 @@ pub fn stored_bytes(dir: &Path) -> u64 {
     let files = held.flat_map(|it| list(&it.path()).chain([it]));
     let sizes = files.filter_map(|it| it.metadata().ok()).map(|it| (it.ino(), it.blocks()));
     BTreeMap::from_iter(sizes).values().sum::<u64>() * BLOCK_BYTES
+}
+
+/// When a file of its stores was last written.
+pub fn last_written(dir: &Path) -> Result<Option<SystemTime>> {
+    let mut last = None;
+    for store in [LOG_DIR, WITNESS_STORE].map(|it| dir.join(it)) {
+        for name in if exists(&store)? { names_in(&store)? } else { Vec::new() } {
+            let path = store.join(name);
+            let written = fs::symlink_metadata(&path).and_then(|it| it.modified());
+            let written = written.with_context(|| format!("cannot date {}", path.display()))?;
+            last = last.max(Some(written));
+        }
+    }
+    Ok(last)
 }
 
 fn is_new(dir: &Path) -> Result<bool> {

@@ -13,7 +13,7 @@ use quorate_protocol::fleet::Level;
 use serde::{Deserialize, Serialize};
 use std::ops::Not;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tracing::warn;
@@ -41,6 +41,9 @@ pub struct Note {
     /// The last of these is the label in that release's mark of the last move.
     #[serde(rename = "births", skip_serializing_if = "Vec::is_empty")]
     labels_of_moves: Vec<String>,
+    /// When release 0.8.0 last started it, until the list names a directory. Only the migration reads this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unnamed_start: Option<SystemTime>,
     /// An operator has said that its own directory is gone, and it has not caught up since.
     #[serde(skip_serializing_if = "Not::not")]
     is_accepted: bool,
@@ -67,6 +70,11 @@ impl Note {
         }
     }
 
+    /// Whether the node last started on its own directory, under a release that gave that no name.
+    pub fn last_ran_unnamed(&self) -> bool {
+        self.token.is_none() && self.has_started && !self.is_blank
+    }
+
     pub fn data(&self) -> Data {
         match (self.is_blank, self.is_accepted) {
             (true, _) if self.is_successor => Data::Inherited,
@@ -84,6 +92,7 @@ impl Note {
     fn name(&mut self, token: Option<Token>) {
         (self.token, self.is_blank, self.moves) = (token, false, 0);
         self.labels_of_moves.clear();
+        self.unnamed_start = None;
     }
 
     /// Whether the list names a directory, and `found` is not that one.

@@ -1,19 +1,25 @@
 //! A fleet that the last release runs at level 6: no new node raises it, and the migration does.
 
-use crate::harness::{BINARY, Network, until};
+use crate::harness::{BINARY, Committee, Network, until};
 use crate::shell_in;
 use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_protocol::checked;
+use serde_json::{Map, Value};
 use std::path::Path;
+use std::time::Duration;
 
 const REFUSAL: &str = "runs release 0.9.0 at level 6";
 
 /// That release founds or restores a network at level 7, but runs at the level that a node's list of peers names.
 pub fn lower_to_level_6(cluster: &Path, id: u32) {
+    edit_list(cluster, id, |list| _ = list.insert("data_format".into(), 6.into()));
+}
+
+fn edit_list(cluster: &Path, id: u32, edit: impl FnOnce(&mut Map<String, Value>)) {
     let path = cluster.join(format!("nodes/{id}/node.peers.json"));
     let text = std::fs::read_to_string(&path).unwrap();
-    let mut list: serde_json::Value = checked::open(&text).unwrap().value;
-    list["data_format"] = 6.into();
+    let mut list = checked::open(&text).unwrap().value;
+    edit(&mut list);
     std::fs::write(&path, checked::seal(&list)).unwrap();
 }
 
@@ -140,5 +146,74 @@ fn the_review_names_a_committee_whose_pardon_came_before_a_second_restore() {
         let open = format!("decision open {name} rent --reference rent --approve -k a.key -y");
         let said = sh(&format!(r#""$new" {open} -c three/cluster.toml 2>&1 || true"#));
         assert!(said.contains("approved") && said.contains("HELD") == (name == "once"), "{said}");
+    }
+}
+
+impl Network {
+    /// Three stopped nodes of level 6, with lists of peers as 0.8.0 wrote them. Each is on an old copy, which
+    /// has none of the committees, and its true directory lies beside that as `disk`.
+    fn on_old_copies_at_level_6() -> (Self, impl Fn(&str) -> String + use<>, Vec<Committee>) {
+        let (network, sh) = fleet_at_level_6(3);
+        sh(r#""$old" cluster down --dir .
+            for n in nodes/*; do cp -a $n/data $n/copy; find $n/copy -exec touch -d '1 hour ago' {} +; done
+            "$old" cluster up --dir ."#);
+        let mut committees = network.found_committees();
+        network.work(&mut committees);
+        network.kill(0..3);
+        sh("for n in nodes/*; do rm $n/*/id-*; mv $n/data $n/disk; mv $n/copy $n/data; done");
+        for id in 0..3 {
+            edit_list(network.dir.path(), id, |list| {
+                list.retain(|field, _| !["own_directory", "births", "moves"].contains(&&**field))
+            });
+        }
+        (network, sh, committees)
+    }
+
+    fn start_and_wait_for_disks(&self) {
+        self.cluster.start_all().unwrap();
+        until("it advises", || self.quorate("fleet status").contains("--accept-empty"));
+        assert!(self.cluster.wait_until_serving(Duration::from_secs(1)).is_err());
+    }
+}
+
+/// E8. The second start finds the lists that the first has written.
+#[test]
+fn old_copies_under_mount_points_do_not_count_after_a_migration() {
+    let (network, sh, committees) = Network::on_old_copies_at_level_6();
+    let said = sh(r#""$new" cluster migrate --dir . --yes"#);
+    assert_eq!(said.matches("counts as an empty disk").count(), 3, "{said}");
+    for _ in 0..2 {
+        network.start_and_wait_for_disks();
+        network.kill(0..3);
+    }
+    let said = sh(r#"for n in nodes/*; do mv $n/data $n/copy; mv $n/disk $n/data; done
+        "$new" cluster migrate --dir . --yes"#);
+    assert!(!said.contains("WARNING"), "{said}");
+    network.heal();
+    network.check(&committees);
+    // It would fail if a shard had recorded a loss.
+    network.quorate("audit export c0 --out c0.jsonl");
+}
+
+/// Nodes 0 and 1 are first migrated and started on bare mount points, which gives their lists a later start.
+#[test]
+fn no_word_makes_a_directory_count_that_missed_the_last_start_before_the_migration() {
+    let (network, sh, _) = Network::on_old_copies_at_level_6();
+    let review = sh(r#"! "$new" cluster migrate --dir . 2>&1"#);
+    assert_eq!(review.matches("older than its last start").count(), 3, "{review}");
+    sh(r#""$new" node --config nodes/2/node.toml --trust-disk
+        for n in nodes/0 nodes/1; do mv $n/data $n/copy; done
+        "$new" cluster migrate --dir . --yes"#);
+    network.start_and_wait_for_disks();
+    network.kill(0..3);
+    sh(r#"for n in nodes/0 nodes/1; do rm -r $n/data; mv $n/copy $n/data; done
+        "$new" cluster migrate --dir . --yes"#);
+    for _ in 0..2 {
+        for id in 0..3 {
+            let said = sh(&format!(r#"! "$new" node --config nodes/{id}/node.toml --trust-disk 2>&1"#));
+            assert!(said.contains("did not last catch up on"), "{said}");
+        }
+        network.start_and_wait_for_disks();
+        network.kill(0..3);
     }
 }

@@ -120,3 +120,17 @@ fn a_node_of_level_6_does_not_start_on_a_bare_mount_point() {
     desk.ok("rm -r data; mv disk data");
     desk.exits(1, "quorate node --config node.toml", "holds data of level 6");
 }
+
+/// E8, with a list of peers that release 0.8.0 itself wrote.
+#[test]
+fn a_copy_from_before_the_last_start_is_migrated_as_an_empty_disk() {
+    let desk = unpack("v6-users");
+    configure(&desk);
+    desk.ok("find data -exec touch -r node.peers.json -d '-1 hour' {} +");
+    let before = desk.ok(DIGEST);
+    desk.exits(1, MIGRATE, "the files of node 0 are older than its last start");
+    assert_eq!(desk.ok(DIGEST), before);
+    desk.exits(0, &format!("{MIGRATE} --yes"), "counts as an empty disk");
+    desk.exits(1, "quorate node --config node.toml --trust-disk", "did not last catch up on");
+    desk.exits(1, "quorate disk inspect --config node.toml", "does not count");
+}
