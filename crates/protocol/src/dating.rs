@@ -34,6 +34,8 @@ impl Dating {
     pub const SPREAD_MS: Millis = 2000;
     /// The count may be this far behind when an entry is made, and catch up afterwards.
     pub const SLACK_MS: Millis = 2000;
+    /// A shard's table has at most this many rows. It then merges neighbours, and keeps the lower offset.
+    pub const MAX_ROWS: usize = 128;
 
     /// A true time by which all that has this uptime had happened.
     pub fn latest_time_ms(&self, uptime_ms: Millis) -> Millis {
@@ -58,7 +60,14 @@ impl Dating {
     /// Only such a fall shows that dates were ahead. It does not show by how much, since an outage hides
     /// part of it, and an earlier rise may have been a first step of the error. So such dates are judged
     /// by the lowest offset before them that has not fallen. If there is none, they all count.
+    ///
+    /// A merged row shows its highest offset only once the shard's own clocks have fallen below that. So a
+    /// full table bounds no date while those clocks are ahead of the reader's.
     pub fn latest_date_ms(&self, time_ms: Millis, now_ms: Millis) -> Millis {
+        let is_ahead = self.now_ms > now_ms.saturating_add(Self::SPREAD_MS / 2);
+        if is_ahead && self.offsets.len() >= Self::MAX_ROWS {
+            return Millis::MAX;
+        }
         let offset_now = self.now_ms.min(now_ms) as i64 - self.uptime_ms as i64;
         let mut lowest_after = Vec::from_iter(self.offsets.iter().skip(1).map(|it| it.offset_ms));
         lowest_after.push(offset_now);

@@ -4,13 +4,14 @@ use super::recovery::Times;
 use super::{Clocks, ShardState};
 use quorate_protocol::Millis;
 use quorate_protocol::dating::{DateOffset, Dating};
+use quorate_protocol::reply::Gap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The table gains a row whenever the date less the uptime has moved by more than this.
 const STEP_MS: i64 = 1000;
 /// Past this many, the two neighbours that differ least become one, with the lower offset.
-const MAX_ROWS: usize = 128;
+const MAX_ROWS: usize = Dating::MAX_ROWS;
 
 /// Version 6 stores it as it is.
 #[derive(Default, Clone, Serialize, Deserialize)]
@@ -68,14 +69,14 @@ impl Dates {
     }
 
     /// Rows that merged below level 7 kept no peak, so any of them may hide a spell of fast clocks. This
-    /// gives the first row a peak that reaches `now_ms`. A reader who asks for what happened before some
-    /// earlier time is then given all that is dated up to `now_ms`.
-    fn doubt_if_full(&self, merged: &mut Merged, now_ms: Millis) {
+    /// gives the first row a peak that reaches `greatest_ms`, which no date so far exceeds. A reader who asks
+    /// for what happened before some earlier time is then given all that is dated up to `greatest_ms`.
+    fn doubt_if_full(&self, merged: &mut Merged, greatest_ms: Millis) {
         if self.rows.len() == MAX_ROWS {
             let [(uptime_ms, _), (end_ms, _)] = [self.rows[0], self.rows[1]];
-            let reaching_now = now_ms.checked_signed_diff(end_ms).unwrap_or(i64::MAX);
+            let reaching = greatest_ms.checked_signed_diff(end_ms).unwrap_or(i64::MAX);
             let offset_ms =
-                merged.get(&uptime_ms).map_or(reaching_now, |it| it.offset_ms.max(reaching_now));
+                merged.get(&uptime_ms).map_or(reaching, |it| it.offset_ms.max(reaching));
             merged.insert(uptime_ms, Peak { offset_ms, has_fallen: true });
         }
     }
@@ -128,7 +129,13 @@ impl ShardState {
     pub(super) fn doubt_dates_of_level_6(&mut self) {
         let saved = &mut self.saved;
         if saved.v7.ledger_length_before > 0 {
-            saved.v6.dates.doubt_if_full(&mut saved.v7.merged_dates, saved.time_ms);
+            // The log's time falls only when it is set back, and that leaves a gap up to the time that it had.
+            // The oldest gaps can merge into one with no end, but what opened that long ago is archived.
+            let ends = saved.recovery.gaps.iter().map(|gap| gap.until_ms);
+            let greatest_ms = ends
+                .filter(|end_ms| *end_ms < Gap::END_UNKNOWN_MS)
+                .fold(saved.time_ms.max(saved.retention.released.opened_ms), Millis::max);
+            saved.v6.dates.doubt_if_full(&mut saved.v7.merged_dates, greatest_ms);
         }
     }
 

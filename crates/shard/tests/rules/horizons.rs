@@ -192,6 +192,56 @@ fn at_level_8_a_table_of_dates_that_may_have_merged_at_level_6_cuts_off_nothing_
     }
 }
 
+/// M91. The spell is the smallest step in a full table, so it is merged away.
+#[test]
+fn an_export_misses_no_spell_of_level_6_whose_dates_lie_beyond_the_upgrade() {
+    let mut shard = Shard::of_format(6, Limits::default(), config("ab", 2));
+    for _ in 0..140 {
+        shard.wait(1000);
+        shard.now += 2 * DAY_MS;
+        shard.settle_time();
+    }
+    let true_ms = shard.now;
+    shard.now += DAY_MS;
+    shard.wait(1000);
+    let dated_ms = shard.state.time_ms();
+    shard.now -= DAY_MS;
+    shard.command(Command::SetTimeBack);
+    shard.wait(LIFE_MS);
+    shard.format = 8;
+    shard.wait(LIFE_MS);
+    shard.restart();
+    let dating = history(&mut shard).dating.unwrap();
+    assert!(shard.now < dated_ms);
+    for until_ms in [true_ms + 2000, shard.now] {
+        assert!(dating.latest_date_ms(until_ms, shard.now) >= dated_ms);
+    }
+}
+
+/// M91. The step to the false time is the smallest in the table, so a short outage merges it away.
+#[test]
+fn nor_does_it_miss_one_that_still_lasts() {
+    let mut shard = Shard::new("ab", 2);
+    for _ in 0..140 {
+        shard.wait(LIFE_MS);
+        shard.now += 600_000;
+        shard.settle_time();
+    }
+    shard.wait(DAY_MS);
+    let dating = history(&mut shard).dating.unwrap();
+    assert_eq!(dating.latest_date_ms(shard.now - LIFE_MS, shard.now), shard.now - LIFE_MS);
+
+    let (true_ms, ahead_ms) = (shard.now, 60_000);
+    shard.now += ahead_ms;
+    shard.wait(1000);
+    let dated_ms = shard.state.time_ms();
+    shard.wait(7 * DAY_MS);
+    shard.now += 10_000;
+    shard.wait(1000);
+    let dating = history(&mut shard).dating.unwrap();
+    assert!(dating.latest_date_ms(true_ms + 2000, shard.now - ahead_ms) >= dated_ms);
+}
+
 #[test]
 fn no_date_is_before_the_earliest_of_its_true_time_however_often_the_clocks_are_set() {
     use rand::{Rng, SeedableRng};
