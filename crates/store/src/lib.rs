@@ -75,7 +75,7 @@ pub use error::{Error, unless_damaged};
 pub use files::FileName;
 pub use index::{Hit, Index, Name, Naming};
 pub use job::{Done, Job};
-pub use log::remove_twins;
+pub use log::{Doubts, remove_twins};
 pub use repair::{Finality, Health, Loan, Lost, Scrub, Supply, Want};
 pub use snapshot::Snapshot;
 pub use store::{

@@ -86,6 +86,12 @@ impl Snapshot {
         entry.ok_or(Error::NotKept { group: self.group(), index })
     }
 
+    /// Whether the entry is withheld, and no other store has the true one.
+    pub fn has_lost(&self, index: u64) -> bool {
+        let lost = self.entries.doubts.iter().filter(|it| it.is_lost);
+        lost.flat_map(|it| &it.entries).any(|it| it.contains(&index))
+    }
+
     /// The newest checkpoint that the log names.
     pub fn checkpoint(&self) -> Result<Option<Checkpoint>, Error> {
         let Some((file, unwritten)) = self.checkpoint.clone() else { return Ok(None) };

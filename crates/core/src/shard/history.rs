@@ -204,7 +204,8 @@ impl History for Stored<'_> {
         // Nor can a follower be sent an entry of which there is no good copy.
         let checkpointed = store.stored_checkpoint_index(id).unwrap_or(0);
         let lost = self.disk.lost_entries.range((id, 0)..=(id, checkpointed)).next_back();
-        gone.max(lost.map_or(0, |(_, index)| *index))
+        let foreign = store.last_lost_doubt(id).min(checkpointed);
+        gone.max(lost.map_or(0, |(_, index)| *index)).max(foreign)
     }
 
     fn is_whole(&self) -> bool {

@@ -210,7 +210,8 @@ fn no_word_makes_a_directory_count_that_missed_the_last_start_before_the_migrati
         "$new" cluster migrate --dir . --yes"#);
     for _ in 0..2 {
         for id in 0..3 {
-            let said = sh(&format!(r#"! "$new" node --config nodes/{id}/node.toml --trust-disk 2>&1"#));
+            let said =
+                sh(&format!(r#"! "$new" node --config nodes/{id}/node.toml --trust-disk 2>&1"#));
             assert!(said.contains("did not last catch up on"), "{said}");
         }
         network.start_and_wait_for_disks();

@@ -125,10 +125,15 @@ impl ShardState {
         }
     }
 
+    /// Whether the log has gone on to level 7 from an earlier one.
+    pub fn began_before_level_7(&self) -> bool {
+        self.saved.v7.ledger_length_before > 0
+    }
+
     /// Call this at the log's first entry of level 8. A log that began at level 7 has forgotten nothing.
     pub(super) fn doubt_dates_of_level_6(&mut self) {
-        let saved = &mut self.saved;
-        if saved.v7.ledger_length_before > 0 {
+        if self.began_before_level_7() {
+            let saved = &mut self.saved;
             // The log's time falls only when it is set back, and that leaves a gap up to the time that it had.
             // The oldest gaps can merge into one with no end, but what opened that long ago is archived.
             let ends = saved.recovery.gaps.iter().map(|gap| gap.until_ms);

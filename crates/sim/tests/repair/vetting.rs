@@ -1,5 +1,8 @@
 //! B23: a segment that ends in an entry of another log, in stores that may have shared their numbers.
 
+#[path = "audits.rs"]
+mod audits;
+
 use crate::script::Script;
 use crate::{ALL, Aged, open_copy};
 use bytes::Bytes;
@@ -7,6 +10,7 @@ use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Order;
 use quorate_sim::Scenario;
 use quorate_store::{Disk, Options, Store, Supply};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// More than a checkpoint lists.
@@ -31,7 +35,10 @@ struct Fleet {
 
 impl Fleet {
     fn new(later_elections: usize) -> Self {
-        let mut aged = Aged::new(1);
+        Self::of(Aged::new(1), later_elections)
+    }
+
+    fn of(mut aged: Aged, later_elections: usize) -> Self {
         aged.decide();
         aged.script.world.sleep(500);
         aged.script.cut_power(&ALL);
@@ -62,6 +69,11 @@ impl Fleet {
 
     /// Has the node's store write that segment anew, with another term in its last entry. Returns the file.
     fn swap(&mut self, node: NodeId) -> Vec<u8> {
+        self.swap_among(node, self.index..=self.index)
+    }
+
+    /// The same for any entries of that segment.
+    fn swap_among(&mut self, node: NodeId, indexes: RangeInclusive<u64>) -> Vec<u8> {
         let before = open_copy(&self.aged.disk(node), "log");
         self.move_out(node);
         let disk = Arc::new(self.aged.disk(node));
@@ -70,8 +82,8 @@ impl Fleet {
         let (group, want) = store.wants().remove(0);
         assert_eq!(want.entries().end, self.index + 1);
         let Supply::Entries(mut entries) = before.lend(group, &want).run() else { panic!() };
-        let last = entries.pop().unwrap();
-        entries.push(in_another_term(&last));
+        let swapped = want.entries().zip(&mut entries).filter(|it| indexes.contains(&it.0));
+        swapped.for_each(|(_, entry)| *entry = in_another_term(entry));
         assert!(store.supply(group, &want, Supply::Entries(entries)));
         store.flush().unwrap();
         self.file(node, "")
@@ -168,7 +180,6 @@ fn a_foreign_segment_is_not_believed_though_no_peer_is_left_to_contradict_it() {
 
 /// Until it is doubted, a store lends a foreign segment as an earlier release did.
 #[test]
-#[should_panic(expected = "open bug B23: ")]
 fn a_foreign_entry_that_was_copied_before_the_upgrade_is_not_believed() {
     let mut fleet = Fleet::new(0);
     fleet.swap(0);
@@ -187,7 +198,7 @@ fn a_foreign_entry_that_was_copied_before_the_upgrade_is_not_believed() {
     fleet.aged.wait_for_the_scrubber();
     (2..5).for_each(|node| assert_eq!(fleet.entry(node).unwrap(), fleet.committed));
     let is_believed = fleet.entry(1) == foreign && fleet.aged.damaged()[1] == 0;
-    assert!(!is_believed, "open bug B23: the copy passes for sound");
+    assert!(!is_believed, "the copy passes for sound");
 }
 
 #[test]

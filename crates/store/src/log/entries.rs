@@ -26,6 +26,17 @@ pub type Unwritten<'a> = &'a dyn Fn(u64, Location) -> Option<Bytes>;
 /// The segments that may be a peer's, each with a group whose entries in it are not to be read.
 pub type Withheld = Arc<BTreeSet<(u64, GroupId)>>;
 
+/// Entries of one group that may have been copied from another log. They read as damaged.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Doubts {
+    /// Their indexes.
+    pub entries: Vec<Range<u64>>,
+    /// This disk alone shows that it has foreign entries, so they are not even lent for a comparison.
+    pub is_proved: bool,
+    /// No other store has the true ones, so nothing is gained by waiting for those.
+    pub is_lost: bool,
+}
+
 #[derive(Clone)]
 pub struct Entries {
     pub id: GroupId,
@@ -37,6 +48,7 @@ pub struct Entries {
     pub(super) tail: Option<OpenFile>,
     pub(super) sealed: SealedCache,
     pub withheld: Withheld,
+    pub doubts: Option<Arc<Doubts>>,
 }
 
 impl Entries {
@@ -92,7 +104,10 @@ impl Entries {
         let mut total = 0;
         while !wanted.is_empty() && (entries.is_empty() || total < max_bytes) {
             let (segment, end) = self.find(wanted.start)?;
-            if self.withheld.contains(&(segment, self.id)) {
+            let doubted = self.doubts.iter().flat_map(|it| &it.entries);
+            let end =
+                doubted.filter(|it| it.end > wanted.start).fold(end, |end, it| end.min(it.start));
+            if end <= wanted.start || self.withheld.contains(&(segment, self.id)) {
                 let dir = self.sealed.dir.unsuspecting();
                 return Err(dir.damaged(FileName::Segment(segment), "it may be another store's"));
             }

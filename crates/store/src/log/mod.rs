@@ -23,7 +23,7 @@ mod write;
 
 pub use batch::{Location, Spoilt};
 pub use compaction::{Cause, Compaction};
-pub use entries::Entries;
+pub use entries::{Doubts, Entries};
 pub use inspect::Walk;
 pub use label::Labelled;
 pub use recover::{Tail, find_tail, read_head};
@@ -40,6 +40,7 @@ use batch::{Batch, Changes};
 use bytes::Bytes;
 use entries::Withheld;
 use sealed::{SealedCache, mark_once_sealed};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use twin::Records;
@@ -71,6 +72,7 @@ pub struct Log {
     tail_appends: usize,
     sealed: SealedCache,
     pub withheld: Withheld,
+    pub doubts: BTreeMap<GroupId, Arc<Doubts>>,
     staged: Batch,
     /// The place of the staged batch's record in the twin.
     twin: Records,
@@ -112,6 +114,7 @@ impl Log {
         Self {
             sealed: SealedCache::new(dir.clone()),
             withheld: Withheld::default(),
+            doubts: BTreeMap::new(),
             dir,
             catalog: catalog.unwrap_or_default(),
             roll,
@@ -334,6 +337,7 @@ impl Log {
             tail: self.tail.clone(),
             sealed: self.sealed.clone(),
             withheld: self.withheld.clone(),
+            doubts: self.doubts.get(&id).cloned(),
         }
     }
 

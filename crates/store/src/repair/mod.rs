@@ -29,7 +29,7 @@ pub struct Tally {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Health {
     /// Records that await repair. A file that is not yet inspected, or is being replaced, counts as one more,
-    /// and so do all withheld segments together.
+    /// and so do all withheld segments and entries together.
     pub damaged: u32,
     /// Records corrected or written anew, and files replaced.
     pub repaired: u64,

@@ -5,6 +5,7 @@ use crate::backfill::Loanable;
 use crate::catalog::Group;
 use crate::repair::Source;
 use crate::{GroupId, Loan, Lost, Supply, Want};
+use std::ops::Range;
 
 impl Store {
     /// Prepares the answer to a want. Nothing is read until [`Loan::run`].
@@ -37,8 +38,17 @@ impl Store {
         // The asker takes only what has its own checksums. So two stores can compare what both withhold.
         if want.needs_same_log_through().is_none() {
             snapshot.entries.withheld = Default::default();
+            let is_comparison = matches!(want, Want::AnyOf { .. });
+            snapshot.entries.doubts.take_if(|it| !(it.is_proved && is_comparison));
         }
         Loan(snapshot, source)
+    }
+
+    /// Prepares a read of some of these entries for this store's own audit, also of those that it withholds.
+    pub fn lend_for_audit(&self, id: GroupId, indexes: Range<u64>) -> Loan {
+        let mut snapshot = self.snapshot(id);
+        (snapshot.entries.withheld, snapshot.entries.doubts) = Default::default();
+        Loan(snapshot, Source::AnyOf(indexes))
     }
 }
 

@@ -127,6 +127,7 @@ impl Store {
             repairs,
             rereading: None,
             is_vetting: false,
+            awaits_audit: false,
             compactions: Default::default(),
             twins: Default::default(),
             rolls: Default::default(),

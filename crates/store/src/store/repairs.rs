@@ -104,7 +104,7 @@ impl Store {
             + on_lane
             + self.rolls.spoilt.len()
             + usize::from(is_replacing)
-            + usize::from(!self.log.withheld.is_empty());
+            + usize::from(!self.log.withheld.is_empty() || !self.log.doubts.is_empty());
         Health {
             damaged: damaged.max(unclear.into()).try_into().unwrap_or(u32::MAX),
             repaired: *repaired,

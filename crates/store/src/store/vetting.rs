@@ -4,10 +4,13 @@
 //! It may end in entries that the peer later cut from its log. Only the caller can read entries, so the
 //! store shows it each group's last one in each such segment. Until the verdict, the group's entries
 //! there read as damaged, and no repair salvages them. Withholding changes no file.
+//!
+//! Entries that an earlier release copied out of such a segment can lie in any file. The caller audits
+//! the log for those, and the store withholds the ones that it is told to.
 
 use super::Store;
 use crate::files::{Dir, FileName};
-use crate::log::FIRST_OWN_SEGMENT;
+use crate::log::{Doubts, FIRST_OWN_SEGMENT};
 use crate::{Disk, Error, GroupId, unless_damaged};
 use bytes::Bytes;
 use std::io;
@@ -85,6 +88,37 @@ impl Store {
     /// Whether any of the group's entries await a verdict.
     pub fn withholds(&self, group: GroupId) -> bool {
         self.withheld().any(|(_, id)| id == group)
+            || self.log.doubts.get(&group).is_some_and(|it| !it.is_lost)
+    }
+
+    /// Whether the store was [doubted](Store::doubt), and has not been vetted since.
+    pub fn is_unvetted(&self) -> bool {
+        self.is_vetting && is_unvetted(&self.dir).unwrap_or(true)
+    }
+
+    /// Has these entries of the group withheld, in place of those that were named before.
+    pub fn withhold_entries(&mut self, group: GroupId, doubts: Doubts) {
+        match doubts.entries.is_empty() {
+            true => self.log.doubts.remove(&group),
+            false => self.log.doubts.insert(group, doubts.into()),
+        };
+    }
+
+    /// Whether it withholds some entries, and no other store has the true version of any.
+    pub fn withholds_only_lost(&self) -> bool {
+        let doubts = &self.log.doubts;
+        self.log.withheld.is_empty() && !doubts.is_empty() && doubts.values().all(|it| it.is_lost)
+    }
+
+    /// The group's last withheld entry, if no other store has the true ones. Otherwise it is 0.
+    pub fn last_lost_doubt(&self, group: GroupId) -> u64 {
+        let lost = self.log.doubts.get(&group).filter(|it| it.is_lost);
+        lost.iter().flat_map(|it| &it.entries).map(|it| it.end - 1).max().unwrap_or(0)
+    }
+
+    /// Keeps a doubted store so, also across a restart, until the caller's audit has passed.
+    pub fn note_audit(&mut self, has_passed: bool) {
+        self.awaits_audit = !has_passed;
     }
 
     /// What the verdict is to be drawn from.
@@ -113,6 +147,7 @@ impl Store {
     /// The note must wait for the marks, and for the replacement of a file that only memory disowns.
     pub(super) fn tick_vetting(&mut self) {
         if self.is_vetting
+            && !self.awaits_audit
             && self.log.withheld.is_empty()
             && self.log.has_leapt()
             && self.dir.disowned().is_empty()
