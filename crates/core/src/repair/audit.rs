@@ -46,8 +46,6 @@ pub(super) struct Audits {
 
 #[derive(Default)]
 struct Audit {
-    /// The checkpoint from which the log was last refilled.
-    base: Option<Index>,
     /// How many repairs the store had made when the last scan began.
     repaired: Option<u64>,
     scan: Option<Scan>,
@@ -104,9 +102,9 @@ impl Audits {
     }
 
     pub fn tick(&mut self, host: &mut Host, shards: &Shards) -> Result<(), Stop> {
-        let base_of = |store: &Store, group: Group| store.base(group.id()).map(|it| it.index);
-        let is_replaced = |group: &Group, audit: &mut Audit| {
-            replica(shards, *group).is_none() || audit.base != base_of(&host.disk.store, *group)
+        // A replica that takes a leader's checkpoint gets its history anew.
+        let is_replaced = |group: &Group, _: &mut Audit| {
+            replica(shards, *group).is_none() || !host.disk.has_history(*group)
         };
         for (group, _) in Vec::from_iter(self.audits.extract_if(.., is_replaced)) {
             host.disk.store.withhold_entries(group.id(), Doubts::default());
@@ -122,8 +120,7 @@ impl Audits {
                 has_passed = false;
                 continue;
             }
-            let base = base_of(&host.disk.store, group);
-            let audit = self.audits.entry(group).or_insert(Audit { base, ..Audit::default() });
+            let audit = self.audits.entry(group).or_default();
             audit.scan_if_repaired(&host.disk.store, group);
             if host.clock() >= audit.round_at {
                 audit.hold_round(host, shards, shard)?;
@@ -206,7 +203,9 @@ impl Audit {
     fn hold_round(&mut self, host: &mut Host, shards: &Shards, shard: &Shard) -> Result<(), Stop> {
         let (now, group) = (host.clock(), shard.group());
         self.round_at = now + ROUND_MS;
-        self.runs.retain(|run| run.last.index >= host.disk.store.first_index(group.id()));
+        let first_kept = host.disk.store.first_index(group.id());
+        self.runs.retain(|run| run.last.index >= first_kept);
+        self.answers.retain(|last, _| last.index >= first_kept);
         let listed = |index| shard.raft().position(index).map(|it| it.term);
         let peers = holders(host, shards, group);
         self.answers.values_mut().for_each(|all| all.retain(|node, _| peers.contains(node)));
