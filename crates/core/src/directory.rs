@@ -18,7 +18,8 @@
 //!
 //! An old copy that is unpacked over the directory brings back its token beside the list's. So does a
 //! crash before step 3, and so does a sync of the newest data onto an old copy. Step 4 tells these apart,
-//! since unpacking overwrites the first record and cannot remove the second.
+//! since unpacking overwrites the first record and cannot remove the second. If the list of that copy's time
+//! comes back with it, the second record names a later token than the list does, which no crash leaves.
 
 use quorate_planted::planted;
 use serde::{Deserialize, Serialize};
@@ -139,14 +140,18 @@ impl Found {
         self.tokens.iter().any(is_named) && !self.has_missed_a_move
     }
 
-    /// Whether another copy's files have been written over those that the list names.
+    /// Whether another copy's files have been written over those of the node's last run.
     ///
     /// Release 0.9.0 recorded no sweep, so nothing shows whether a copy of its time lies above or below.
     fn is_mixed(&self, listed: &Listed) -> bool {
         let Listed::Token(named) = listed else { return false };
         let is_overwritten = self.last_sweep.as_ref() != Some(named);
         let mut others = self.tokens.iter().filter(|it| *it != named);
-        self.swept_for.contains(named) && others.any(|it| is_overwritten || it.number() == 0)
+        let has_come_with_its_list = self.tokens.contains(named)
+            && self.swept_for.iter().any(|it| it.number() > named.number())
+            && !planted!("an-unpacked-list-hides-the-mix");
+        has_come_with_its_list
+            || self.swept_for.contains(named) && others.any(|it| is_overwritten || it.number() == 0)
     }
 }
 
@@ -207,6 +212,9 @@ mod tests {
             (named("a-6-y"), Ledgers, "a-5-x a-6-y / a-6-y a-5-x", [Mixed; 2]),
             (named("a-1-x"), Ledgers, "a-1-x b-9-y / a-1-x b-9-y", [Mixed; 2]),
             (named("a-1-x"), Ledgers, "a a-1-x / a-1-x", [Mixed; 2]),
+            (named("a-5-x"), Ledgers, "a-5-x a-6-y / a-6-y a-5-x", [Mixed; 2]),
+            (named("a"), Ledgers, "a a-1-x / a-1-x", [Mixed; 2]),
+            (named("a-5-x"), Ledgers, "a-6-y / a-6-y", [ListIsOlder, Trusted]),
             (named("a"), Ledgers, "a", [Own; 2]),
             (named("a"), Ledgers, "a a-1-x", [Own; 2]),
             (named("a"), Ledgers, "a unmoved", [Older; 2]),

@@ -99,7 +99,8 @@ pub fn next_step(verdict: Verdict) -> String {
         ),
         Verdict::Mixed => format!(
             "If its disk is not mounted, stop the node and mount it. If you have a whole copy from its \
-             last stop, put that in an empty directory in place of this one. {REFILL} {WAITS}, restore a backup, or accept the loss \
+             last stop, put that in an empty directory in place of this one. {REFILL} If it cannot open \
+             its stores, move the directory aside first. {WAITS}, restore a backup, or accept the loss \
              with `quorate node --config FILE --accept-empty`."
         ),
         Verdict::Unlisted | Verdict::ListIsOlder => format!(

@@ -363,11 +363,24 @@ fn copies_from_before_the_last_start_wait_and_no_word_makes_them_count() {
 /// `tar x` does the same, and so does `rsync` without `--delete`.
 #[test]
 fn an_old_copy_that_is_unpacked_over_the_disk_undoes_no_rotation() {
+    unpack_old_copies(false);
+}
+
+/// As from an archive of the node's whole folder.
+#[test]
+fn nor_does_one_that_brings_its_list_of_peers_along() {
+    unpack_old_copies(true);
+}
+
+fn unpack_old_copies(with_lists: bool) {
     let network = Network::up(3, 3);
     let copy = |id, from, to| run("cp", &["-a", from, to], &network.beside_data(id, ""));
     let mut committees = network.found_committees();
     network.kill(0..3);
-    (0..3).for_each(|id| _ = copy(id, "data", "old"));
+    for id in 0..3 {
+        copy(id, "data", "old");
+        copy(id, "node.peers.json", "old-list");
+    }
     network.heal();
     committees.iter_mut().for_each(|it| it.may_sign_anew = true);
     network.work(&mut committees);
@@ -375,6 +388,10 @@ fn an_old_copy_that_is_unpacked_over_the_disk_undoes_no_rotation() {
     for id in 0..3 {
         copy(id, "data", "disk");
         copy(id, "old/.", "data");
+        if with_lists {
+            copy(id, "node.peers.json", "list");
+            copy(id, "old-list", "node.peers.json");
+        }
         assert_eq!(network.inspect(id, "data")["verdict"], "mixed");
     }
     network.start_and_wait_for_an_operator(&committees);
@@ -382,7 +399,12 @@ fn an_old_copy_that_is_unpacked_over_the_disk_undoes_no_rotation() {
 
     // One mixed disk of three catches up by itself.
     network.kill(0..3);
-    (1..3).for_each(|id| network.swap_data(id, "disk", "mixed"));
+    for id in 1..3 {
+        network.swap_data(id, "disk", "mixed");
+        if with_lists {
+            copy(id, "list", "node.peers.json");
+        }
+    }
     network.heal();
     network.check(&committees);
     assert_eq!(network.inspect(0, "data")["verdict"], "own");
