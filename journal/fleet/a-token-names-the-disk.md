@@ -38,7 +38,7 @@ A snapshot from the node's last run, or a copy that comes back with its list, st
 About twenty tests played a rollback with an old copy of `data/`. They test what the protocols do when a node does *not* know of its loss, so each now gives the copy the present token. So does the bench's `rollback`. The fault rig of the last review needs the same line.
 
 A start takes three more small synced writes. A list that goes back alone now needs `--trust-disk` if half a shard is like it, where 0.9.0 believed the id.
-The dates also let 0.9.0 refuse some false words beside a list of 0.8.0 (M84). That word is now believed, as it always was with no list.
+The dates also let 0.9.0 refuse some false words beside a list of 0.8.0 (M84). [The migration keeps that check](bugs/e8-a-copy-under-a-mount-point.md#the-migration-had-dropped-a-check).
 
 ## The attack on paper
 
@@ -71,6 +71,22 @@ A copy from 0.9.0 has no such file, so nothing shows which was written last. Its
 
 Four cases still pass. The copy is from the same run, or only its subfolders are unpacked. A crash or a full disk left the fourth step undone, which the next start mends. Or the list is lost too, and the operator gives a false word.
 Tests on real files and real nodes show both directions. The simulator keeps the marks through its crashes, but draws no unpacking.
+
+### A second model's trial of `mixed`
+
+A model that had not written the verdict attacked it on paper, and ran these on three real nodes, once each. A key was revoked between the old copy and the trial.
+
+| Schedule | Result |
+|---|---|
+| The old data is unpacked over all three | `mixed`, also at the second start, and nothing is served |
+| The newest copy is then unpacked over that | `own`, with the revocation |
+| **The old data is unpacked together with its list,** as from an archive of the node's folder | **It was `own`, and the revoked key had its seat again.** Now it is `mixed` |
+| The old data is unpacked over a node that runs | `mixed`. The store does not open, and its error says to replace the disk. The verdict's advice now says so too |
+| The old data is unpacked, and the list is lost | `unlisted`, and a false word is believed, as above |
+
+The third looked like a rollback with its list, which has no cure. But unpacking leaves the mark of a later sweep than the list names. No crash leaves that, since a sweep follows the list's write. So the verdict now reads it, and `nor_does_one_that_brings_its_list_of_peers_along` shows that.
+
+Two suspicions come from reading, and were not run. If a node rolls over to a new segment while it waits on an old or mixed directory, and the newest copy is then unpacked over that, the stray segment may end the log. And `rsync --size-only` would skip `swept`, whose size never changes. A copy into an empty directory avoids both.
 
 ## A false word has no fix
 

@@ -34,7 +34,7 @@ On real processes, one empty node and then a pair of them wrote no data in 6 and
 
 1. It takes each directory's lock, so it fails while a node runs.
 2. It reads the witness's ledgers through a disk that cannot write, and names the committees that level 7 will hold. Without `--yes` it stops there, and no byte has changed. Ledgers that cannot be read are named, and bar nothing, since a damaged node must be able to start in order to be repaired.
-3. It records the operator's word that this is the node's disk. That replaces the guesses by dates for lists of 0.8.0 (E8). If the list contradicts the word, the directory counts as empty.
+3. It records the operator's word that this is the node's disk. If the list contradicts the word, by its token or [by the date of its last start](bugs/e8-a-copy-under-a-mount-point.md#the-migration-had-dropped-a-check), the directory counts as empty.
 4. It claims the directory for level 7. It never goes to 8: a stale disk that is migrated into a fleet at level 7 would raise that fleet.
 
 The review of `finish-upgrade` in 0.9.0 asked the service, so it missed committees that its credential could not read, and pardons from before a second restore (M87). The ledgers have every committee, and show in which generation each pardon was signed. The offline review uses both.

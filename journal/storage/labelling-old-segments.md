@@ -1,6 +1,6 @@
 # Labelling the segments of earlier releases
 
-> The scrubber has each segment without labels compacted with all its entries kept, which closes B13 with no peer and no stored progress. B23 was to be closed by the same pass, but needs another, which is designed here and not built.
+> The scrubber has each segment without labels compacted with all its entries kept, which closes B13 with no peer and no stored progress. B23 was to be closed by the same pass, but needs another, which [the audit](auditing-old-entries.md) now is.
 
 ## The problem
 
@@ -48,7 +48,7 @@ It also moves the entries together, as the old releases did. Labels that are mer
 
 ## B23 needs another pass
 
-None of this is built, and no model has attacked it but its author.
+This was the first design. It was never built, since [a simpler audit](auditing-old-entries.md) avoids its hard parts.
 
 1. At level 8, each replica audits its log up to the entry that entered that level. It does so in the background lane, and needs only each entry's term and whether it is an election.
 2. Each end of a run of one term is a seam. The vetting judges it as it now judges the end of a segment: by the checkpoint's terms, by the next entry, or else by asking every peer.

@@ -109,3 +109,19 @@ Where a file system records no births, that file's last change of status stands 
 ## Since 0.10.0
 
 [A token that each start renews](../a-token-names-the-disk.md) has replaced the rules about dates, births and moves, and ended what they left.
+
+## The migration had dropped a check
+
+A list of 0.8.0 names no directory, so `cluster migrate --yes` took the operator's word for it. But that list dates the last start, and 0.9.0 had refused the word for stores that were older than that. A second reader, a model, saw that two tests of this had been deleted with the rules about dates.
+
+**Fix.** The migration alone keeps that check. Its review warns of such a directory, and with `--yes` the directory counts as an empty disk. If a directory does not count, the date is kept in the list, in 0.9.0's own field, since a start on a bare mount point would overwrite it.
+
+| Option, weighed by reading | Verdict |
+|---|---|
+| Only warn in the review | A script passes `--yes`, and a warning is no fix |
+| Refuse to migrate the directory | If the newest data is really gone, the old copy is better than none, and `--accept-empty` needs it migrated |
+| **Migrate it as an empty disk** | Chosen. It is what 0.9.0 did |
+
+**Left.** A copy whose files are dated after the last start passes on a false word, as it did in 0.9.0.
+
+**Tests.** The two tests are back in `last_release/floor.rs`, on three real nodes that 0.9.0 ran at level 6. A third, in `upgrade/migration.rs`, uses a list that 0.8.0 itself wrote.

@@ -233,7 +233,7 @@ If a segment needs the peers and one is absent, its entries wait until that one 
 
 - If no other replica had that entry any more, it passed, until [the next section](#a-last-copy-waits-for-its-operator).
 - An entry that an earlier release had already copied out of a foreign segment, by a refill, a repair or a backup, now lies in a file of that store's own. It is found only if it happens to end a vetted segment.
-  `a_foreign_entry_that_was_copied_before_the_upgrade_is_not_believed` in `repair::vetting` shows this for a refill, and is expected to fail. A cure would compare the term of every entry that the store has inherited, and [has a design](../labelling-old-segments.md#b23-needs-another-pass).
+  `a_foreign_entry_that_was_copied_before_the_upgrade_is_not_believed` in `repair::vetting` shows this for a refill. It has passed since 0.10.0, which [audits the terms of old entries](../auditing-old-entries.md).
 - A restore appends a few entries in the backup's term. So a term does not tell them from the lost fleet's, if a segment is copied from that fleet into the restored one.
 - A foreign segment that ends a shard's log passes, for consensus to cut. It can then have the sound one before it set aside, and in 0.8.0 the replica waited for an operator, which is [J29](j29-a-foreign-segment-ends-the-log.md). To believe both instead would let a log that no leader wrote win an election.
 

@@ -1,0 +1,53 @@
+# Auditing the entries of earlier releases
+
+> Each replica reads the old part of its log, judges the last entry of each run of one term, and withholds what is in doubt. It stores nothing and replaces no file, and so needs none of the hard parts of the first design (B23).
+
+## The problem
+
+[The vetting](bugs/b23-another-nodes-file.md#withheld-until-it-is-vouched-for) looks at the end of each segment that may be a peer's. But releases before 0.9.0 also lent such a segment, so its uncommitted entries could reach a refilled node, a repaired segment or a backup. There they lie in the middle of a file of that store's own.
+`a_foreign_entry_that_was_copied_before_the_upgrade_is_not_believed` showed that, and was expected to fail.
+
+One leader wrote all entries of a term, and the true log holds a prefix of them. So a run of one term is true if its last entry is. Only the ends of runs need a verdict, and a log has about as many as it has had elections.
+
+## Options
+
+All but the chosen one were weighed by reading.
+
+| Option | Verdict |
+|---|---|
+| [The first design](labelling-old-segments.md#b23-needs-another-pass): replace or withhold whole segments, and store how far each group is audited | It has to withhold open and copied segments, and to lower the stored index at each refill, repair and restore. If every replica has the foreign entry, all of them set aside a segment that also holds other shards' sound entries |
+| Check only that a term changes at an election | It misses a foreign run that an election follows |
+| Find the ends of runs by bisection | A foreign run can have a higher term than its neighbours, so the terms need not rise, and a bisection can step over it |
+| Withhold all old entries until they are audited | A terabyte would be unreadable for about 17 hours, in every old fleet, for a fault that needs an operator to have copied files |
+| Treat a foreign entry as damage, and repair it | A repair asks for the entry by its checksum, and so gets the foreign one again |
+| **Read the old entries at each start, and withhold ranges of indexes in memory** | Chosen |
+
+A false alarm loses nothing, since no file changes. The way out is a refill, which exists already and also replaces any state that the node had built from a foreign entry. No format or message is new, so the audit needs no level, and peers of 0.9.0 answer it.
+
+## What changed while it was built
+
+**The checkpoint cannot clear an entry.** The first version trusted a run whose term the checkpoint lists. But a follower that got foreign entries from its leader has applied them, and its checkpoint lists them as its own. So every run is compared with the peers.
+That alone would let one spoilt node put four sound ones in doubt. So a node whose own disk proves it wrong does not show its entry, and both sides withhold only where no disk can tell.
+
+**An entry can be foreign on every replica,** as after a restore. Withholding it like any other would have left all nodes unready for good, with no refill and no backup. Once every peer has answered and none has another entry, the run counts as lost, like an entry that is damaged everywhere.
+
+**A wrong guess.** I took a change of the log's base for a refill, and dropped the audit at each one. But every trim moves the base. Under a retention of 8 s the audit never ended, and it would have released what it withheld. Seed 74100112, one of the first 300, found that. The audit is now dropped while the replica lacks its history.
+
+## Tests
+
+`repair/audits.rs` makes its data at level 6 and migrates it. It covers a run that the checkpoint condemns, one that only its next entry condemns, one that only peers dispute, one that all replicas have, and an absent replica.
+A random script draws the run, up to three nodes that have it, and the number of later elections. It runs four seeds, and `AUDIT_SEEDS` sets more.
+
+The simulator's last stage marks stores as unvetted, which has every entry audited, and it demands that the audit passes. So random seeds take it through whatever their salvages, restores and rollbacks have left. They look for false alarms, and plant no foreign entry.
+The 1,500 seeds from 74100000 pass, and audit 1,376 stores.
+
+## Cost
+
+A log that began at level 7 or later is not read. Any other is read once at each start and after each repair, up to its first batch of level 7, within the disk's slack. That is one read once the retention has dropped the old entries. Each run costs one question to each peer. We did not time it on a large store.
+
+## What is left
+
+- An entry is believed from a start until the scan has ended, also if an earlier start had found it. To close that window for a known entry, store the withheld ranges. They must not cover entries after the checkpoint, or the replica could not start and so could never clear them.
+- If no replica has the true entry any more, and an election that no checkpoint lists follows the foreign one, nothing contradicts it. If its run also begins with a break, the audit blames the sound run before it. Both need the loss of every good copy, which is outside promise D.
+- Where no checkpoint lists its term, the whole run is withheld, though only its end may be foreign.
+- No test has a follower apply a foreign entry, and no real process has met one.
