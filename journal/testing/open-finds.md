@@ -8,14 +8,14 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 | Bug | What could be tried |
 |---|---|
-| B23 | [Audit the terms of every inherited entry](../storage/labelling-old-segments.md#b23-needs-another-pass) |
+| B23 | [Close the time before the audit has ended](../storage/auditing-old-entries.md#what-is-left) |
 | [Recorded holds](../rules/recorded-holds.md#what-is-left) | Two needless holds are known only from reading: one for a key that is seated again under a full list of revoked keys, and one for a removal whose link the witnesses never got |
 | H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
 | M60, M63, M86, M103, M107 | Each file names a cure or a reason |
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |
 | C7 | A cgroup or a namespace of process ids for each program |
 | T14 | Count a revoked key's vote only at the deadline, if it is still needed then. [A second reader](what-gave-way-in-0100.md#past-the-bounds) proposed that, and nobody has attacked it |
-| M96, E8, M13, M91 | [The same reading](what-gave-way-in-0100.md) says what each could use. Each first needs a test that is expected to fail |
+| M96, M13 | [The same reading](what-gave-way-in-0100.md) says what each could use. Each first needs a test that is expected to fail |
 | K3 | One cure was tried, and failed |
 | W3, P45, E39, J23, J27, U3, T12, M94 | No fix has been tried |
 | All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof. The file of M60 says why it has no test |

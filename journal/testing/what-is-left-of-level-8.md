@@ -11,10 +11,8 @@ Losses and wrong answers come before any work on speed.
 | | State | Next step |
 |---|---|---|
 | V31 | A copy of a running fleet can win over its original. A tester found it, and 0.9.0 has it too | Design a cure. It has a test that is expected to fail |
-| E8 | `cluster migrate --yes` believes an old copy that 0.9.0 refused by its dates. **That is worse than 0.9.0** | Write the failing test, and then keep 0.9.0's check inside the migration |
 | M13 | The last minute before a fork is lost after a plain copy of disks. **That is worse than 0.9.0,** and is the price of deleting the rule that let abandoned approvals stand. Three remainders have no test | Give each a test, and then a cure or two executions |
-| M96, M91, M111 | Each is mended only for what happens at level 8, or only in part | M96 and M91 need a failing test. M96 could record a hold where it now only lists |
-| B23 | [Its design](../storage/labelling-old-segments.md#b23-needs-another-pass) is neither attacked nor built | Attack it on paper |
+| M96, M111 | Each is mended only for what happens at level 8, or only in part | M96 needs a failing test. M96 could record a hold where it now only lists |
 | C7, T14 | A second reader [refused](what-gave-way-in-0100.md) the arguments that no fix exists | Try a cgroup, and counting a revoked key's vote at the deadline |
 | V4, V6 | Commits `4933fd76` and `a5ba7daf` mend most of both. They are in the history, but not in the tree | Cherry-pick them. With them the console's test "with most nodes down, nothing is reported absent" fails, probably by the order of two lines in `alarms.js`, and `items.py` must import `Any`. Until then, an open page of the console also stays green when a hold begins within an epoch |
 | V7 | The command line is mended | By reading, the page can still break a line inside an amount |
@@ -31,7 +29,7 @@ Losses and wrong answers come before any work on speed.
 
 ## Checks that have not been made
 
-- No tester has run the cures of D2, M102, M104 or B13 on real processes, nor the verdict `mixed` on a data directory. E33's trial could not confirm that its order had been stored. Nobody but its author attacked the design of `mixed`, no seed draws it, and its process test passed 16 runs and not 20.
+- No tester has run the cures of D2, M102, M104 or B13 on real processes. E33's trial could not confirm that its order had been stored. No seed draws the verdict `mixed` on a data directory.
 - No second reader has seen B11's two executions, the change to B13's test, or the tests' relay, which now passes the client's headers on.
 - A repeated backup rereads only part of the earlier one, so rot in 36 TB can hide for 25 days. That is narrower than in 0.9.0, and needs a second opinion.
 - The planted bugs last ran in full at `960d6e64`, where 132 of 132 tests caught theirs. Five later ones have never run, and no seed catches `roll-deleted-early`. Ten crates depend on the macro without using it.
