@@ -30,6 +30,12 @@ pub mod since {
     /// A watch's cursor has a hash of the events up to it.
     pub const HASHED_CURSORS: Level = 8;
 
+    /// Every founding has a stamp, which names the generation of its shard.
+    pub const STAMPED_FOUNDINGS: Level = 8;
+
+    /// A record is reported only once most witnesses have stored that it is witnessed.
+    pub const STORED_PASSAGE: Level = 8;
+
     /// Holds are records in the ledger, and no salvage has to guess them.
     pub const RECORDED_HOLDS: Level = 8;
 
