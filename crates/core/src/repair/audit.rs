@@ -7,7 +7,7 @@
 //!
 //! - Consensus knows another term for its index, from the checkpoint.
 //! - A sound entry of another term follows it, and that is not the election of a later leader.
-//! - Another replica has another term there, and its log goes on like this one. The checkpoint cannot clear
+//! - Another replica has another entry there, and its log goes on like this one. The checkpoint cannot clear
 //!   the entry, since a replica may have got it from its leader and applied it. A replica whose own disk
 //!   proves it wrong does not show its entry, so the others doubt theirs only where no disk can tell.
 //!
@@ -72,6 +72,8 @@ struct Scan {
 struct Run {
     first: Index,
     last: Position,
+    /// Peers are compared by these, since a restore and the earliest releases could use a term twice.
+    last_bytes: Bytes,
     then: Sequel,
 }
 
@@ -90,9 +92,9 @@ enum Sequel {
 enum Answer {
     Agrees,
     CannotTell,
-    /// It has another term there, which may be a tail that it has yet to cut.
+    /// It has another entry there, which may be a tail that it has yet to cut.
     Differs,
-    /// It has another term there, and the same election after it.
+    /// It has another entry there, and the same election after it.
     Contradicts,
 }
 
@@ -220,7 +222,7 @@ impl Audit {
             let is_proved = own_term
                 .map_or(run.then == Sequel::Break && !is_next_doubted, |it| it != run.last.term);
             let disputes = |it: &Answer| {
-                *it == Answer::Contradicts || is_next_doubted && it.has_another_term()
+                *it == Answer::Contradicts || is_next_doubted && it.has_another_entry()
             };
             let is_doubted = (is_proved || answers.values().any(disputes))
                 && !planted!("old-entries-are-not-audited");
@@ -230,7 +232,7 @@ impl Audit {
                 let first = if is_proved { run.first_unlisted(listed) } else { run.first };
                 doubts.entries.push(first..run.last.index + 1);
                 doubts.is_proved |= is_proved;
-                let differing = answers.iter().filter(|it| it.1.has_another_term());
+                let differing = answers.iter().filter(|it| it.1.has_another_entry());
                 others.extend(differing.map(|it| *it.0));
                 is_lost &= has_all_answers && others.is_empty();
             }
@@ -238,7 +240,7 @@ impl Audit {
             // A peer that cannot tell may be refilling, and one that differs may be cutting its tail.
             let is_confirmed = !is_doubted && answers.values().any(|it| *it == Answer::Agrees);
             let is_done = |node: &NodeId| {
-                is_confirmed && answers.get(node).is_some_and(|it| !it.has_another_term())
+                is_confirmed && answers.get(node).is_some_and(|it| !it.has_another_entry())
             };
             let asked = Vec::from_iter(peers.iter().copied().filter(|node| !is_done(node)));
             open.extend((!asked.is_empty()).then_some((run, asked)));
@@ -300,17 +302,19 @@ impl Scan {
         self.next += 1;
         let entry: Entry = format::decode(bytes).ok()?.0;
         match self.runs.last_mut() {
-            Some(run) if run.last.term == entry.term => run.last = entry.position(),
+            Some(run) if run.last.term == entry.term => {
+                (run.last, run.last_bytes) = (entry.position(), bytes.clone())
+            }
             before => {
                 if let Some(run) = before.filter(|run| run.last.index + 1 == entry.index) {
                     let is_election = matches!(entry.payload, Payload::Elected { .. });
                     run.then = match is_election && entry.term > run.last.term {
-                        true => Sequel::Election(Bytes::copy_from_slice(bytes)),
+                        true => Sequel::Election(bytes.clone()),
                         false => Sequel::Break,
                     };
                 }
-                let (first, last) = (entry.index, entry.position());
-                self.runs.push(Run { first, last, then: Sequel::Unknown });
+                let (first, last, last_bytes) = (entry.index, entry.position(), bytes.clone());
+                self.runs.push(Run { first, last, last_bytes, then: Sequel::Unknown });
             }
         }
         if let Payload::Data(batch) = entry.payload { batch.first().copied() } else { None }
@@ -325,10 +329,9 @@ impl Run {
 
     fn compare(&self, supply: &Supply) -> Answer {
         let Supply::Entries(entries) = supply else { return Answer::CannotTell };
-        let theirs = entries.first().and_then(|it| format::decode::<Entry>(it).ok());
-        match (theirs, &self.then) {
+        match (entries.first().filter(|it| !it.is_empty()), &self.then) {
             (None, _) => Answer::CannotTell,
-            (Some((it, _)), _) if it.term == self.last.term => Answer::Agrees,
+            (Some(theirs), _) if *theirs == self.last_bytes => Answer::Agrees,
             // A lender leaves out the second entry only if the first is very large.
             (_, Sequel::Election(own)) if entries.get(1).is_none_or(|it| it == own) => {
                 Answer::Contradicts
@@ -352,7 +355,7 @@ impl Run {
 }
 
 impl Answer {
-    fn has_another_term(self) -> bool {
+    fn has_another_entry(self) -> bool {
         matches!(self, Self::Differs | Self::Contradicts)
     }
 }

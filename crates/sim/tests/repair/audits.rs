@@ -85,6 +85,17 @@ fn where_no_disk_can_tell_both_sides_withhold_the_entry_until_one_is_refilled() 
     fleet.assert_all_are_sound();
 }
 
+/// As from the fleet before a restore. Every checkpoint lists its term, so only its bytes tell.
+#[test]
+fn so_they_do_if_it_has_the_true_term() {
+    let mut fleet = Fleet::of_level_6(0);
+    fleet.alter(0, fleet.index..=fleet.index, |entry| [entry, b"more"].concat().into());
+    fleet.migrate();
+    assert_eq!(fleet.aged.damaged(), [1; 5]);
+    fleet.refill(0);
+    fleet.assert_all_are_sound();
+}
+
 /// As after the restore of a backup that held it.
 #[test]
 fn an_entry_that_is_foreign_on_every_replica_is_lost_and_holds_nothing_up() {

@@ -74,6 +74,15 @@ impl Fleet {
 
     /// The same for any entries of that segment.
     fn swap_among(&mut self, node: NodeId, indexes: RangeInclusive<u64>) -> Vec<u8> {
+        self.alter(node, indexes, in_another_term)
+    }
+
+    fn alter(
+        &mut self,
+        node: NodeId,
+        indexes: RangeInclusive<u64>,
+        how: fn(&[u8]) -> Bytes,
+    ) -> Vec<u8> {
         let before = open_copy(&self.aged.disk(node), "log");
         self.move_out(node);
         let disk = Arc::new(self.aged.disk(node));
@@ -83,7 +92,7 @@ impl Fleet {
         assert_eq!(want.entries().end, self.index + 1);
         let Supply::Entries(mut entries) = before.lend(group, &want).run() else { panic!() };
         let swapped = want.entries().zip(&mut entries).filter(|it| indexes.contains(&it.0));
-        swapped.for_each(|(_, entry)| *entry = in_another_term(entry));
+        swapped.for_each(|(_, entry)| *entry = how(entry));
         assert!(store.supply(group, &want, Supply::Entries(entries)));
         store.flush().unwrap();
         self.file(node, "")
