@@ -33,13 +33,18 @@ That alone would let one spoilt node put four sound ones in doubt. So a node who
 
 **A wrong guess.** I took a change of the log's base for a refill, and dropped the audit at each one. But every trim moves the base. Under a retention of 8 s the audit never ended, and it would have released what it withheld. Seed 74100112, one of the first 300, found that. The audit is now dropped while the replica lacks its history.
 
+## The attack on paper
+
+Another model found no sound log whose term changes without an election, and no two sound replicas that differ at one index and agree at the next.
+It did break the premise that one leader wrote each term. Releases up to 0.7.0 could repeat a term after a rollback, and a restore appends entries in the backup's term. So peers are now compared by the bytes of a run's last entry, and not by its term. A foreign entry in the middle of such a run is still missed.
+
 ## Tests
 
 `repair/audits.rs` makes its data at level 6 and migrates it. It covers a run that the checkpoint condemns, one that only its next entry condemns, one that only peers dispute, one that all replicas have, and an absent replica.
 A random script draws the run, up to three nodes that have it, and the number of later elections. It runs four seeds, and `AUDIT_SEEDS` sets more.
 
 The simulator's last stage marks stores as unvetted, which has every entry audited, and it demands that the audit passes. So random seeds take it through whatever their salvages, restores and rollbacks have left. They look for false alarms, and plant no foreign entry.
-The 1,500 seeds from 74100000 pass, and audit 1,376 stores.
+The 1,500 seeds from 74100000 pass, and audit 1,376 stores. So do the 1,000 from 74200000, which ran after the change to bytes. Before that change the random script passed 40 seeds, and it failed with the audit taken out.
 
 ## Cost
 
@@ -49,5 +54,6 @@ A log that began at level 7 or later is not read. Any other is read once at each
 
 - An entry is believed from a start until the scan has ended, also if an earlier start had found it. To close that window for a known entry, store the withheld ranges. They must not cover entries after the checkpoint, or the replica could not start and so could never clear them.
 - If no replica has the true entry any more, and an election that no checkpoint lists follows the foreign one, nothing contradicts it. If its run also begins with a break, the audit blames the sound run before it. Both need the loss of every good copy, which is outside promise D.
+- A foreign entry that has the term of the true entries after it is missed. A cure would compare a hash of each whole run with the peers, which takes a new message at level 8.
 - Where no checkpoint lists its term, the whole run is withheld, though only its end may be foreign.
 - No test has a follower apply a foreign entry, and no real process has met one.

@@ -122,6 +122,6 @@ A list of 0.8.0 names no directory, so `cluster migrate --yes` took the operator
 | Refuse to migrate the directory | If the newest data is really gone, the old copy is better than none, and `--accept-empty` needs it migrated |
 | **Migrate it as an empty disk** | Chosen. It is what 0.9.0 did |
 
-**Left.** A copy whose files are dated after the last start passes on a false word, as it did in 0.9.0.
+**Left.** A copy whose files are dated after the last start passes on a false word, as it did in 0.9.0. A plain `cp -r` that is made after that start gives such dates.
 
 **Tests.** The two tests are back in `last_release/floor.rs`, on three real nodes that 0.9.0 ran at level 6. A third, in `upgrade/migration.rs`, uses a list that 0.8.0 itself wrote.
