@@ -92,6 +92,12 @@ def batch_message(path: Reader, message: bytes) -> bytes:
     return b"quorate/1/batch\0" + _u64(count) + node
 
 
+def reasoned(rejection: bytes, reason: bytes) -> bytes:
+    require(re.fullmatch(rb"quorate/1/vote\0\x01.{72}\x02", rejection, re.DOTALL))
+    require(len(reason) <= 280 and re.fullmatch(r"[^\x00-\x1f\x7f-\x9f]+", reason.decode()))
+    return b"quorate/1/reasoned-vote\0" + rejection[16:-1] + _u64(len(reason)) + reason
+
+
 def origin_tag(origin: str) -> str:
     return _hash(origin.encode())[:8].hex()
 
@@ -150,6 +156,8 @@ def _shown(message: bytes, opened: bytes | None) -> dict[str, str]:
         return _decision("open", rest, opened or b"")
     if tag == b"vote" and rest[0] == 1:
         return _decision(_CHOICES[rest[-1]], rest[33:-1], opened or b"")
+    if tag == b"reasoned-vote":
+        return _decision(f"reject: {_legible(rest[80:])}", rest[32:72], opened or b"")
     require(opened is None)
     if tag == b"vote":
         return {"action": f"{_CHOICES[rest[-1]]} proposal", "subject": rest[33:-1].hex()}

@@ -190,6 +190,7 @@ def certificate_is_valid(certificate: Json, captured: Json, trust: Trust) -> boo
         "withdraw": [certificate["withdrawal"]] if certificate.get("withdrawal") else [],
     }
     approvers, rejecters = signers(votes["approve"]), signers(votes["reject"])
+    may_withdraw = {body["opener"], *wire.stoppers(captured)}
     receipt = wire.decision_receipt_message(judge, item, certificate["opened_ms"], outcome)
     if times := certificate.get("voted_ms"):
         receipt += wire.vote_times([each["key"] for cast in votes.values() for each in cast], times)
@@ -207,7 +208,7 @@ def certificate_is_valid(certificate: Json, captured: Json, trust: Trust) -> boo
             for choice, cast in votes.items()
         )
         and outcome in jury.Jury(captured, body).outcomes(approvers, rejecters)
-        and (outcome != "withdrawn" or signers(votes["withdraw"]) == {body["opener"]})
+        and (outcome != "withdrawn" or bool(signers(votes["withdraw"]) & may_withdraw))
         and _is_receipt(certificate["receipt"], receipt, trust)
     )
 

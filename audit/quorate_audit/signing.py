@@ -176,6 +176,8 @@ def _check(key: str, signature: envelopes.Reader, message: bytes, opened: bytes 
     algorithm, digits = key.split(":")
     point, bare = bytes.fromhex(digits), signature.raw(64)
     r, s = int.from_bytes(bare[:32], "big"), int.from_bytes(bare[32:], "big")
+    if signature.skip(b"\4"):
+        message = envelopes.reasoned(message, signature.sized())
     if algorithm == "passkey":
         envelopes.require(signature.skip(b"\1"))
         assertion = signature.sized(), signature.sized()

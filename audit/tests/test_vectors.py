@@ -1,4 +1,4 @@
-"""The check's own verifier agrees with the published vectors of reports and of rules."""
+"""The check's own verifier agrees with the published vectors."""
 
 import json
 from pathlib import Path
@@ -9,9 +9,9 @@ from quorate_audit import proofs, signing, wire
 from quorate_audit.record import Trust
 from quorate_audit.wire import Json
 
-VECTORS, RULES, FOUNDINGS = (
+VECTORS, RULES, FOUNDINGS, PAYMENTS = (
     json.loads((Path(__file__).parents[2] / "vectors" / name).read_text())
-    for name in ("reports.json", "rules.json", "foundings.json")
+    for name in ("reports.json", "rules.json", "foundings.json", "payments.json")
 )
 ENVELOPES = json.loads((Path(__file__).parents[2] / "vectors" / "envelopes.json").read_text())
 SIGNED = json.loads((Path(__file__).parents[2] / "vectors" / "signed-reads.json").read_text())
@@ -32,7 +32,7 @@ def test_listings_have_their_messages() -> None:
 
 
 def test_epochs_have_their_hashes() -> None:
-    for case in VECTORS["epochs"] + RULES["epochs"]:
+    for case in VECTORS["epochs"] + RULES["epochs"] + PAYMENTS["epochs"]:
         assert wire.epoch_hash(case["epoch"]) == case["hash"]
 
 
@@ -44,7 +44,9 @@ def test_a_stamp_names_its_generation_and_is_no_revoked_key() -> None:
 
 
 @pytest.mark.parametrize(
-    "case", VECTORS["cases"] + RULES["chains"] + FOUNDINGS["chains"], ids=lambda case: case["what"]
+    "case",
+    VECTORS["cases"] + RULES["chains"] + FOUNDINGS["chains"] + PAYMENTS["chains"],
+    ids=lambda case: case["what"],
 )
 def test_a_chain_gets_its_verdict(case: Json) -> None:
     trust, links = Trust(VECTORS["trust"]["network"], [], 1), case["chain"]["links"]
@@ -60,7 +62,16 @@ def test_a_certificate_under_a_rule_gets_its_verdict(case: Json) -> None:
     assert verdict == case["valid"]
 
 
-@pytest.mark.parametrize("case", ENVELOPES["signatures"], ids=lambda case: case["what"])
+@pytest.mark.parametrize("case", PAYMENTS["cases"], ids=lambda case: case["what"])
+def test_a_stop_or_a_reasoned_rejection_gets_its_verdict(case: Json) -> None:
+    trust = Trust(PAYMENTS["trust"]["network"], PAYMENTS["trust"]["nodes"], 1)
+    verdict = proofs.certificate_is_valid(case["certificate"], PAYMENTS["captured"], trust)
+    assert verdict == case["valid"]
+
+
+@pytest.mark.parametrize(
+    "case", ENVELOPES["signatures"] + PAYMENTS["signatures"], ids=lambda case: case["what"]
+)
 def test_an_envelope_gets_its_verdict(case: Json) -> None:
     message = bytes.fromhex(case["message"])
     assert signing.is_valid(case["key"], case["signature"], message) == case["valid"]

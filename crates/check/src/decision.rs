@@ -79,7 +79,7 @@ impl Decision {
         let (voter, choice) = vote.cast;
         let weight = jury.weight_of(voter);
         let has_a_say =
-            if choice == Choice::Withdraw { voter == self.item.terms.author } else { weight > 0 };
+            if choice == Choice::Withdraw { self.item.lets_withdraw(voter) } else { weight > 0 };
         if has_a_say && self.item.is_signed_for_it(vote) {
             self.item.ballots.send(vote.cast, weight, self.item.held.end.is_some());
         }
@@ -102,6 +102,8 @@ impl Decision {
         self.jury = Jury::new(epoch.clone(), self.rule, self.item.terms.author);
         require!(self.jury.is_some(), P5, "it names no rule of epoch {number}");
         self.item.judged_by = Some(epoch.hash);
+        let stoppers = epoch.payments.iter().flat_map(|it| &it.stoppers).copied();
+        self.item.stoppers = stoppers.filter(|key| *key != self.item.terms.author).collect();
         self.item.ballots.make_room(epoch.members.len());
         self.captured = Some(epoch);
         for (vote, at) in std::mem::take(&mut self.early) {
@@ -222,7 +224,7 @@ impl Decision {
     fn admit(&self, (voter, choice): Cast, chain: &Chain) -> Checked {
         let jury = self.jury()?;
         if choice == Choice::Withdraw {
-            require!(voter == self.item.terms.author, Justification, "a stranger withdrew it");
+            require!(self.item.lets_withdraw(voter), Justification, "a stranger withdrew it");
             return Ok(());
         }
         if jury.weight_of(voter) > 0 {

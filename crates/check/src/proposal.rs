@@ -118,6 +118,18 @@ impl Proposal {
             && self.revokes().next().is_some()
     }
 
+    /// Whether it changes the policy. Such a proposal yields to a revocation that waits.
+    pub fn is_edit(&self) -> bool {
+        self.named.as_ref().is_some_and(|it| it.policy() != self.next.policy())
+    }
+
+    /// Whether an edit to `winner` should have yielded to this proposal, if this was open until then.
+    pub fn surely_bars(&self, winner: &Epoch) -> bool {
+        self.named.as_ref().is_some_and(|it| it.policy() != winner.policy())
+            && self.wait.backed_at.is_some()
+            && self.revokes().any(|key| !winner.has_revoked(key))
+    }
+
     fn revokes(&self) -> impl Iterator<Item = Key> {
         self.named.iter().flat_map(|old| {
             let keys = old.keys().chain(self.next.revoked.iter().copied());
@@ -231,12 +243,13 @@ impl Proposal {
         );
         let passes = self.passes_if(chose(Choice::Approve));
         let is_in_reach = self.passes_if(|key| !chose(Choice::Reject)(key));
+        let has_yielded = outcome == Outcome::Barred && self.is_edit();
         let may_wait = self.delay().is_some()
             && matches!(
                 outcome,
                 Outcome::Open | Outcome::Stale | Outcome::Vetoed | Outcome::Barred
             );
-        let follows = (passes == (outcome == Outcome::Executed) || may_wait)
+        let follows = (passes == (outcome == Outcome::Executed) || may_wait || has_yielded)
             && is_in_reach != (outcome == Outcome::Rejected)
             && self.is_vetoed_if(chose(Choice::Veto)) == (outcome == Outcome::Vetoed);
         let excused = outcome == Outcome::Interrupted;

@@ -212,6 +212,20 @@ pub struct Epoch {
     pub revoked: Vec<Key>,
     pub reporting: Reporting,
     pub rules: Box<[Rule]>,
+    pub payments: Option<Box<Payments>>,
+}
+
+impl Epoch {
+    pub(crate) fn policy(&self) -> Option<Digest> {
+        self.payments.as_ref()?.policy
+    }
+}
+
+/// An epoch's policy, and the members who may withdraw its decisions.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payments {
+    pub policy: Option<Digest>,
+    pub stoppers: Vec<Key>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -225,11 +239,15 @@ enum Rest {
     Revoking(Option<Box<Safeguards>>, Vec<Key>),
     Reporting(Option<Box<Safeguards>>, Vec<Key>, Reporting),
     Ruled(Option<Box<Safeguards>>, Vec<Key>, Reporting, Box<[Rule]>),
+    Paying(Option<Box<Safeguards>>, Vec<Key>, Reporting, Box<[Rule]>, Box<Payments>),
 }
 
 impl From<Epoch> for StoredEpoch {
     fn from(it: Epoch) -> Self {
         let rest = match it.safeguards {
+            safeguards if let Some(payments) = it.payments => {
+                Rest::Paying(safeguards, it.revoked, it.reporting, it.rules, payments)
+            }
             safeguards if !it.rules.is_empty() => {
                 Rest::Ruled(safeguards, it.revoked, it.reporting, it.rules)
             }
@@ -252,7 +270,7 @@ impl From<StoredEpoch> for Epoch {
     fn from(StoredEpoch(plain, rest): StoredEpoch) -> Self {
         let (number, hash, parent, members, threshold, rotation_threshold, max_life, frozen) =
             plain;
-        let mut rules = Box::default();
+        let (mut rules, mut payments) = Default::default();
         let (safeguards, revoked, reporting) = match rest {
             Rest::Plain => (None, Vec::new(), Reporting::default()),
             Rest::Safeguarded(safeguards) => (Some(safeguards), Vec::new(), Reporting::default()),
@@ -260,6 +278,10 @@ impl From<StoredEpoch> for Epoch {
             Rest::Reporting(safeguards, revoked, reporting) => (safeguards, revoked, reporting),
             Rest::Ruled(safeguards, revoked, reporting, named) => {
                 rules = named;
+                (safeguards, revoked, reporting)
+            }
+            Rest::Paying(safeguards, revoked, reporting, named, stored) => {
+                (rules, payments) = (named, Some(stored));
                 (safeguards, revoked, reporting)
             }
         };
@@ -276,6 +298,7 @@ impl From<StoredEpoch> for Epoch {
             revoked,
             reporting,
             rules,
+            payments,
         }
     }
 }

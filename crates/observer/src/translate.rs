@@ -76,6 +76,7 @@ pub fn epoch(epoch: &Epoch) -> record::Epoch {
         weight: it.weight,
         may_open: it.may_open,
     });
+    let stoppers = config.members.iter().filter(|it| config.stoppers.contains(&it.name));
     record::Epoch {
         number: epoch.number(),
         hash: digest(&epoch.hash()),
@@ -100,6 +101,12 @@ pub fn epoch(epoch: &Epoch) -> record::Epoch {
             pardon_hash: epoch.pardon_hash().as_ref().map(digest),
         },
         rules: config.rules.iter().map(|it| rule(it, epoch)).collect(),
+        payments: config.governs_payments().then(|| {
+            Box::new(record::Payments {
+                policy: config.policy.as_ref().map(digest),
+                stoppers: stoppers.map(|it| key(&it.key)).collect(),
+            })
+        }),
     }
 }
 

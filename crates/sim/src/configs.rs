@@ -2,7 +2,8 @@
 
 use crate::keys::RARE_OPERATORS;
 use crate::{World, operator, pick};
-use quorate_crypto::PublicKey;
+use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::fleet::since;
 use quorate_protocol::{
     Clause, Config, Guardian, MAX_RULE_PLACES, Member, Name, RecoveryQuorum, Rule, Safeguards,
 };
@@ -42,7 +43,11 @@ fn fresh_without(world: &mut World, barred: &Barred) -> Config {
 
 /// In a third of all runs it may also revoke a key: the one that leaves, or one that left before.
 pub(crate) fn changed(world: &mut World, old: &Config) -> Config {
-    let mut next = edited(world, old);
+    if governs_payments(world) && world.rng.random_bool(0.4) {
+        let policy = world.rng.random_bool(0.9).then(|| Hash(world.rng.random()));
+        return Config { policy, ..old.clone() };
+    }
+    let mut next = Config { policy: old.policy, ..edited(world, old) };
     let is_revoking = world.charter.network().0[0].is_multiple_of(3);
     if is_revoking && old.revoked_keys().count() < MOST_REVOKED && world.rng.random_bool(0.7) {
         let staying = Barred::from_iter(next.holders().chain(plain().holders()).map(|it| *it.1));
@@ -103,7 +108,19 @@ fn complete(world: &mut World, mut members: Vec<Member>, barred: &Barred) -> Con
     if has_rules(world) && world.rng.random_bool(0.7) {
         draw_rules(world, &mut config);
     }
+    if governs_payments(world) {
+        let (names, count) =
+            (config.members.iter().map(|it| it.name), world.rng.random_range(0..4));
+        config.stoppers = names.choose_multiple(&mut world.rng, count);
+    }
     config
+}
+
+/// In a quarter of the runs that begin at level 8, epochs have stoppers, policies are edited, and
+/// rejections give reasons.
+pub(crate) fn governs_payments(world: &World) -> bool {
+    world.scenario.first_level >= since::GOVERNED_PAYMENTS
+        && world.charter.network().0[6].is_multiple_of(4)
 }
 
 fn draw_safeguards(world: &mut World, config: &Config, barred: &Barred) -> Option<Safeguards> {

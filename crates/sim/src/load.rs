@@ -428,8 +428,11 @@ impl Load {
             Some(guardian) if world.rng.random_bool(0.4) => guardian.key,
             _ => self.draw_author(world, &epoch, |member| member.weight > 0),
         };
-        let config =
-            if self.is_calm { configs::plain() } else { configs::changed(world, epoch.config()) };
+        let config = match self.is_calm {
+            // An edit of the policy would lift no hold on references.
+            true => Config { policy: epoch.config().policy, ..configs::plain() },
+            false => configs::changed(world, epoch.config()),
+        };
         let only_frozen = Config { frozen: config.frozen, ..epoch.config().clone() };
         let mut next = Arc::new(self.successor(world, &epoch, config));
         if epoch.check_leavers(&next).is_err() {
@@ -526,6 +529,7 @@ impl Load {
             }
             (Request::Vote(vote), Reply::Voted(tally)) => self.note(vote.id, tally.outcome),
             (_, Reply::Decision(view)) => {
+                view.stopper().iter().for_each(|_| self.client.summary.add("runs", "stopped", 1));
                 view.rule
                     .iter()
                     .for_each(|_| self.client.summary.note("ruled", view.tally.outcome));
@@ -652,7 +656,11 @@ impl Load {
             return;
         }
         let open = self.opens.get(&id).cloned();
+        let reason = "it looks wrong".parse().ok().filter(|_| configs::governs_payments(world));
         let sign = |key: &PublicKey, choice| match &open {
+            Some(open) if let (Choice::Reject, Some(reason)) = (choice, &reason) => {
+                open.reject(epoch, reason, secret(key))
+            }
             Some(open) => open.vote(epoch, choice, secret(key)),
             None => Vote::signed_by(Subject::Proposal, epoch, id, choice, *key, |it| {
                 endorse(key, it).signature
@@ -675,6 +683,12 @@ impl Load {
         }
         if world.rng.random_bool(0.15) {
             votes.push(sign(&author, Choice::Withdraw));
+        }
+        // They race each other, the opener and the last approval.
+        for stopper in epoch.members().iter().filter(|it| epoch.is_stopper(&it.key)) {
+            if world.rng.random_bool(0.25) && stopper.key != author {
+                votes.push(sign(&stopper.key, Choice::Withdraw));
+            }
         }
         let other = anyone(world);
         votes.extend(match world.rng.random_range(0..12) {

@@ -14,7 +14,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("runs", "untrue_write_offs grown_fleets fleet_rotations retired_orders"),
     ("outcomes", "Barred"),
     ("refusals", "Reported"),
-    ("runs", "cutoffs stops rival_pardons"),
+    ("runs", "cutoffs stops rival_pardons stopped"),
     ("runs", "held_requests fatal_zones failed_reads lost_foundings_refused"),
     ("given_up", "contradicted forked"),
     ("clearances", "Clear Frozen Revoked"),

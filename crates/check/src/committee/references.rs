@@ -3,13 +3,28 @@
 use super::Committee;
 use crate::decision::{Decision, Met};
 use crate::moment::Moment;
-use crate::record::{Answer, Ask, Digest, ItemId, Outcome};
+use crate::record::{Answer, Ask, Choice, Digest, ItemId, Outcome};
 use crate::violation::{Checked, breach, require};
 
 impl Decision {
     /// Whether it is known to keep its reference for good.
     fn keeps_reference(&self) -> bool {
-        matches!(self.item.held.end, Some((Outcome::Approved | Outcome::Interrupted, _)))
+        match self.item.held.end {
+            Some((Outcome::Withdrawn, _)) => self.is_surely_stopped(),
+            end => matches!(end, Some((Outcome::Approved | Outcome::Interrupted, _))),
+        }
+    }
+
+    /// For one that is withdrawn: whether that cannot have been its opener's doing.
+    fn is_surely_stopped(&self) -> bool {
+        let (item, ballots) = (&self.item, &self.item.ballots);
+        !ballots.may_count((item.terms.author, Choice::Withdraw))
+            || item.stoppers.iter().any(|key| ballots.has_counted((*key, Choice::Withdraw)))
+    }
+
+    fn may_keep_reference(&self) -> bool {
+        let is_withdrawn = matches!(self.item.held.end, Some((Outcome::Withdrawn, _)));
+        self.keeps_reference() || is_withdrawn && self.item.may_be_stopped()
     }
 
     /// Whether it may have opened and given up its reference before `later` opened.
@@ -100,7 +115,7 @@ impl Committee {
         let Some(other) = self.holder(holder, reference)? else { return Ok(()) };
         let is_same = other.claim == Some((reference, payload));
         require!(is_same == shown.is_some(), U, "the payloads are compared wrongly");
-        let was_free = other.item.ended_by(first_sent).is_some() && !other.keeps_reference();
+        let was_free = other.item.ended_by(first_sent).is_some() && !other.may_keep_reference();
         require!(!was_free || moment.is_shaky(), U, "{holder:x} had given up the reference");
         require!(other.item.may_exist(), R, "{holder:x} was refused, yet it has the reference");
         shown.map_or(Ok(()), |shown| self.handle_answer(Ask::Submit(holder), shown, moment))

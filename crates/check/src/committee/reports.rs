@@ -428,7 +428,14 @@ impl Committee {
         let mut sent =
             self.reports.signed.iter().chain(&self.reports.implied).filter(|it| !is_pardoned(it));
         let bars = |parent| sent.any(|it| proposal.next.may_be_barred_by(it, parent, was_open));
-        proposal.named.as_deref().is_some_and(bars)
+        proposal.named.as_deref().is_some_and(bars) || was_open && self.may_have_yielded(proposal)
+    }
+
+    /// An edit of the policy is barred as it would execute, if that would make a waiting revocation stale.
+    fn may_have_yielded(&self, edit: &Proposal) -> bool {
+        let rivals = self.proposals.values().filter(|it| it.next.parent == edit.next.parent);
+        let mut awaited = rivals.flat_map(Proposal::may_have_waited_to_revoke);
+        edit.is_edit() && edit.may_be_approved() && awaited.any(|key| !edit.next.has_revoked(key))
     }
 
     /// What an answer about a proposal says of reports.
@@ -445,7 +452,12 @@ impl Committee {
                 "no report bars it"
             );
         }
-        let Answer::Proposal { votes, .. } = answer else { return Ok(()) };
+        let Answer::Proposal { votes, outcome, .. } = answer else { return Ok(()) };
+        if *outcome == Outcome::Stale && !proposal.item.may_be_lost(moment) {
+            let winner = self.chain.epochs.get(&proposal.next.number);
+            let has_passed_it = winner.is_some_and(|it| proposal.surely_bars(it));
+            require!(!has_passed_it, Justification, "an edit made this waiting revocation stale");
+        }
         if let Some(parent) = &proposal.named {
             for report in self.reports.standing.keys() {
                 let passes = proposal.next.may_be_barred_by(report, parent, false)

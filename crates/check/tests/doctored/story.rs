@@ -22,6 +22,7 @@ pub fn epoch(number: u64, keys: &[Key], threshold: u32, rotation_threshold: u32)
         revoked: Vec::new(),
         reporting: Default::default(),
         rules: Default::default(),
+        payments: Default::default(),
     }
 }
 

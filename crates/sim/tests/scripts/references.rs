@@ -441,3 +441,59 @@ fn a_node_is_not_handed_the_shard_until_it_has_stored_its_backlog_of_checkpoints
     assert_eq!(script.replicas(shard[1])[0], shard[0]);
     assert!(longest_ms < 1000, "a decision took {longest_ms} ms");
 }
+
+/// Gives the committee a second member, whose only role is to stop its decisions.
+fn with_a_stopper(script: &mut Script) -> &'static quorate_crypto::SecretKey {
+    let (key, member) = quorate_sim::operator(7);
+    let proposal = script.propose(0, |config| {
+        config.stoppers.push(member.name);
+        config.members.push(Member { weight: 0, may_open: false, ..member });
+    });
+    let consent = Vote::sign(Subject::Proposal, &script.epoch, proposal.id, Choice::Approve, key);
+    script.send(0, Request::Vote(consent)).unwrap();
+    assert_eq!(script.send(0, proposal.vote(Choice::Approve)), Ok(Outcome::Executed));
+    script.epoch = script.view(0).epoch;
+    key
+}
+
+#[test]
+fn a_stopped_decision_keeps_its_reference_in_memory_and_in_the_archive() {
+    let mut script = archiving(Scenario::calm(5, 5, 1));
+    let stopper = with_a_stopper(&mut script);
+    let first = script.refer(0, "17", "pay");
+    script.given(0, &first).unwrap();
+    let stop = Vote::sign(Subject::Decision, &script.epoch, first.id, Choice::Withdraw, stopper);
+    assert_eq!(script.send(0, Request::Vote(stop)), Ok(Outcome::Withdrawn));
+    for _ in 0..30 {
+        script.assert_taken(0, "17", &first, Outcome::Withdrawn);
+        script.world.sleep(100);
+    }
+    script.restart(&FIVE);
+    script.assert_taken(0, "17", &first, Outcome::Withdrawn);
+    script.ended(0, "18", Choice::Withdraw);
+    script.world.sleep(ARCHIVED_MS);
+    script.ended(0, "18", Choice::Approve);
+}
+
+#[test]
+fn level_7_takes_no_policy_stopper_or_reason() {
+    let mut script = Script::new(Scenario { first_level: 7, ..Scenario::calm(3, 3, 1) });
+    let (live, item) = (script.epoch.clone(), script.open(0, 50_000));
+    let (Request::Open(open), key) = (&item.request, crate::script::signer(&live)) else {
+        panic!()
+    };
+    let (proposer, terms) = (key.public_key(), open.body.terms);
+    let proposal = |config| {
+        let next = live.successor(config).unwrap().into();
+        Request::Propose(Proposal { next, proposer, terms }.sign(key).into())
+    };
+    for request in [
+        proposal(Config { policy: Some(live.hash()), ..live.config().clone() }),
+        proposal(Config { stoppers: vec![live.members()[0].name], ..live.config().clone() }),
+        Request::Vote(open.body.reject(&live, &"no".parse().unwrap(), key)),
+    ] {
+        let refusal = script.send(1, request).unwrap_err();
+        assert!(refusal.to_string().contains("finish-upgrade"), "{refusal}");
+    }
+    assert_eq!(script.send(1, item.vote(Choice::Reject)), Ok(Outcome::Rejected));
+}
