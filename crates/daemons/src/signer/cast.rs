@@ -1,7 +1,7 @@
 //! Signs a vote and sends it. No copy of it is sent over a second after the last look at its
 //! committee began, whatever has held the signer up.
 
-use super::{Daemon, Policy, Verdict};
+use super::{Daemon, Found, Policy, Verdict};
 use anyhow::Result;
 use quorate_client::Permits;
 use quorate_protocol::{Choice, Epoch, Failure, Open, Refusal, Request, Subject, Vote};
@@ -14,6 +14,7 @@ impl<P: Policy> Daemon<'_, P> {
     /// `None` if `live`, which the vote rests on, has been replaced by the time that it could be sent.
     pub(super) async fn cast(
         &self,
+        found: &Found,
         captured: &Epoch,
         open: &Open,
         choice: Choice,
@@ -23,7 +24,10 @@ impl<P: Policy> Daemon<'_, P> {
         let (subject, voter) = (Subject::Decision, self.signer.public_key());
         let (id, open) = (open.id(), open.canonical_bytes());
         let message = Vote::message_for(subject, &epoch_hash, &id, choice);
-        let (key, job) = (self.signer.clone(), self.jobs.acquire().await?);
+        let Some(job) = self.unless_it_expires(found, self.jobs.take(found.urgency)).await else {
+            return Ok(Some(Verdict::Needless));
+        };
+        let key = self.signer.clone();
         let signature =
             tokio::task::spawn_blocking(move || key.sign_about(&message, Some(&open))).await??;
         drop(job);

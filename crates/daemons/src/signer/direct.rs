@@ -2,7 +2,7 @@
 //!
 //! That is enough only while its captured epoch is the live one, since then no key in it is retired.
 
-use super::{Case, Daemon, Policy, Verdict};
+use super::{Case, Daemon, Found, Policy, Verdict};
 use anyhow::{Result, ensure};
 use quorate_client::guards::check_open;
 use quorate_protocol::stream::Invitation;
@@ -18,6 +18,7 @@ impl<P: Policy> Daemon<'_, P> {
     /// `None` if the committee has rotated since it opened, or its epoch is not the one in memory.
     pub(super) async fn judge_directly(
         &self,
+        found: &Found,
         invitation: &Arc<Invitation>,
     ) -> Result<Option<Verdict>> {
         if !self.seems_live(invitation) {
@@ -42,6 +43,6 @@ impl<P: Policy> Daemon<'_, P> {
         if live != captured {
             return Ok(None);
         }
-        self.cast(&captured, &invitation.open.body, choice, live).await
+        self.cast(found, &captured, &invitation.open.body, choice, live).await
     }
 }

@@ -17,6 +17,7 @@ mod monitor;
 mod places;
 mod policy;
 mod program;
+mod turns;
 
 pub use policy::{Case, Policy};
 pub use program::{Program, ProgramPolicy};
@@ -36,7 +37,7 @@ use quorate_client::guards::Hindsight;
 use quorate_client::now_ms;
 use quorate_crypto::BulkVerifier;
 use quorate_keys::Signer;
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{DecisionView, Outcome};
 use quorate_protocol::stream::{Invitation, Notice};
 use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Name, Refusal, ShardId, Topic};
 use quorate_session::error::{all_reached, is_unknown, usage};
@@ -48,8 +49,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tokio::sync::{Mutex, Semaphore, mpsc};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::{Instant, sleep, sleep_until};
+use turns::{Turn, Turns, Urgency};
 
 /// Decisions in hand, which are mostly those waiting to be tried again. Past this, the inbox waits.
 const MAX_IN_HAND: usize = 100_000;
@@ -59,6 +61,8 @@ const MOST_DIRECT: usize = 4096;
 const DIRECT_PER_COMMITTEE: usize = 256;
 /// A decision that must wait for its committee's turn keeps no larger payload, but reads it again.
 const KEPT_PAYLOAD_BYTES: usize = 2048;
+/// How long after its deadline a queued decision is read, to see whether it has expired.
+const EXPIRY_LAG: Duration = Duration::from_secs(1);
 
 /// How a signer works.
 #[derive(Debug, Clone)]
@@ -92,8 +96,16 @@ pub trait Log {
 struct Found {
     committee: Name,
     id: Id,
+    urgency: Urgency,
     /// If it may be judged from this alone.
     invitation: Option<Arc<Invitation>>,
+}
+
+impl Found {
+    fn listed(view: &DecisionView) -> Self {
+        let urgency = Urgency::new(view.deadline_ms);
+        Self { committee: view.committee, id: view.id, urgency, invitation: None }
+    }
 }
 
 /// A committee, and its epoch under which approvals were held back. The decisions themselves are not kept,
@@ -124,10 +136,10 @@ pub struct Daemon<'a, P> {
     signer: Arc<dyn Signer>,
     options: Options,
     /// Decisions being fetched, judged or voted on.
-    active: Semaphore,
+    active: Rc<Turns>,
     /// Of those, the ones with the policy or the key.
-    jobs: Semaphore,
-    direct: Semaphore,
+    jobs: Rc<Turns>,
+    direct: Rc<Turns>,
     /// Approvals that a rate has refused go again one at a time, or most would be refused again.
     single_file: Mutex<()>,
     /// Each committee's places in the queues for those, so that committees take turns.
@@ -161,10 +173,10 @@ impl<'a, P: Policy> Daemon<'a, P> {
             policy: Timed::new(policy, options.jobs.into()).into(),
             last_silence: Cell::default(),
             last_answer: Instant::now().into(),
-            active: Semaphore::new(IN_FLIGHT.max(options.jobs.into())),
-            jobs: Semaphore::new(options.jobs.into()),
+            active: Turns::new(IN_FLIGHT.max(options.jobs.into())),
+            jobs: Turns::new(options.jobs.into()),
             options,
-            direct: Semaphore::new(MOST_DIRECT),
+            direct: Turns::new(MOST_DIRECT),
             single_file: Mutex::default(),
             places: RefCell::default(),
             epochs: Epochs::new(session),
@@ -188,11 +200,8 @@ impl<'a, P: Policy> Daemon<'a, P> {
     pub async fn run_once(&self) -> Result<Vec<Result<Verdict>>> {
         let inbox = self.session.client()?.inbox(self.signer.public_key()).await?;
         let found = inbox.decisions.iter().filter(|view| self.covers(view.committee));
-        let results = future::join_all(found.map(async |view| {
-            self.judge_and_log(&Found { committee: view.committee, id: view.id, invitation: None })
-                .await
-        }))
-        .await;
+        let judge = async |view| self.judge_and_log(&Found::listed(view)).await;
+        let results = future::join_all(found.map(judge)).await;
         all_reached(&inbox.unreachable)?;
         Ok(results)
     }
@@ -278,8 +287,9 @@ impl<'a, P: Policy> Daemon<'a, P> {
                 match notice {
                     Notice::Decision(invitation) if self.covers(invitation.open.body.committee) => {
                         let (committee, id) = (invitation.open.body.committee, invitation.id);
+                        let urgency = Urgency::new(invitation.open.body.terms.deadline_ms);
                         let invitation = self.policy.takes_invitations().then_some(invitation);
-                        found.send(Found { committee, id, invitation }).await?;
+                        found.send(Found { committee, id, urgency, invitation }).await?;
                     }
                     Notice::Epoch(epoch) => {
                         let (committee, number) = (epoch.committee(), epoch.number());
@@ -329,7 +339,8 @@ impl<'a, P: Policy> Daemon<'a, P> {
             .invitation
             .take_if(|it| must_wait && it.open.body.payload.0.len() > KEPT_PAYLOAD_BYTES);
         loop {
-            let (place, began) = (places.take().await, Instant::now());
+            let place = self.unless_it_expires(&decision, places.take(decision.urgency)).await?;
+            let began = Instant::now();
             // It may have expired in the queue. A read shows that, and costs the policy nothing.
             decision
                 .invitation
@@ -353,6 +364,33 @@ impl<'a, P: Policy> Daemon<'a, P> {
             // Only a read shows whether it has ended meanwhile.
             decision.invitation = None;
             sleep(pauses.next().unwrap_or(LONGEST_PAUSE)).await;
+        }
+    }
+
+    /// Waits for a turn. It gives up only on the service's word that the decision has ended, since this
+    /// machine's clock may be fast.
+    async fn unless_it_expires(
+        &self,
+        found: &Found,
+        turn: impl Future<Output = Turn>,
+    ) -> Option<Turn> {
+        let has_ended =
+            async || match self.session.client().ok()?.decision(found.committee, found.id).await {
+                Ok(view) => Some(view.tally.outcome != Outcome::Open),
+                Err(why) => Some(is_final(&why.into())),
+            };
+        let expiry = async {
+            sleep_until(found.urgency.deadline() + EXPIRY_LAG).await;
+            let mut pauses = pauses();
+            while Box::pin(has_ended()).await != Some(true) {
+                sleep(pauses.next().unwrap_or(LONGEST_PAUSE)).await;
+            }
+            self.monitor.missed.fetch_add(1, Relaxed);
+        };
+        tokio::select! {
+            biased;
+            turn = turn => Some(turn),
+            () = expiry => None,
         }
     }
 
@@ -397,7 +435,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
         let (key, open) = (self.signer.public_key(), persist(self.log, list).await);
         for view in open.iter().flat_map(|it| &it.decisions) {
             if view.votes.iter().all(|cast| cast.key != key) {
-                _ = found.send(Found { committee, id: view.id, invitation: None }).await;
+                _ = found.send(Found::listed(view)).await;
             }
         }
     }
@@ -405,7 +443,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
     /// This machine has been told of a later epoch, and must not follow a restored fleet back before it.
     async fn pin(&self, committee: Name) {
         let read = async || {
-            let _active = self.active.acquire().await?;
+            let _active = self.active.take(Urgency::never_late()).await;
             self.read_live(committee).await
         };
         persist(self.log, read).await;
@@ -428,21 +466,27 @@ impl<'a, P: Policy> Daemon<'a, P> {
 
     async fn judge_any_way(&self, found: &Found) -> Result<Verdict> {
         if let Some(invitation) = &found.invitation {
-            let _direct = self.direct.acquire().await?;
-            if let Some(verdict) = self.judge_directly(invitation).await? {
+            let turn = self.direct.take(found.urgency);
+            let Some(_direct) = self.unless_it_expires(found, turn).await else {
+                return Ok(Verdict::Needless);
+            };
+            if let Some(verdict) = self.judge_directly(found, invitation).await? {
                 return Ok(verdict);
             }
         }
-        let _active = self.active.acquire().await?;
+        let turn = self.active.take(found.urgency);
+        let Some(_active) = self.unless_it_expires(found, turn).await else {
+            return Ok(Verdict::Needless);
+        };
         loop {
-            if let Some(verdict) = Box::pin(self.judge(found.committee, found.id)).await? {
+            if let Some(verdict) = Box::pin(self.judge(found)).await? {
                 return Ok(verdict);
             }
         }
     }
 
     /// `None` if the committee rotated while the key signed, or a doubt is news to the policy.
-    async fn judge(&self, committee: Name, id: Id) -> Result<Option<Verdict>> {
+    async fn judge(&self, found @ &Found { committee, id, .. }: &Found) -> Result<Option<Verdict>> {
         let certificate = self.session.decision(committee, id).await?;
         let key = self.signer.public_key();
         let voted =
@@ -453,7 +497,9 @@ impl<'a, P: Policy> Daemon<'a, P> {
         }
         let shown = Hindsight::of(&certificate, self.read_live(committee).await?);
         let case = Case::Read { certificate: &certificate, live: &shown.live };
-        let job = self.jobs.acquire().await?;
+        let Some(job) = self.unless_it_expires(found, self.jobs.take(found.urgency)).await else {
+            return Ok(Some(Verdict::Needless));
+        };
         let Some(choice) = self.policy.ask(case).await? else {
             return Ok(Some(Verdict::Abstained));
         };
@@ -472,7 +518,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
                 return Ok(None);
             }
         }
-        self.cast(captured, &certificate.open.body, choice, live).await
+        self.cast(found, captured, &certificate.open.body, choice, live).await
     }
 
     async fn read_live(&self, committee: Name) -> Result<Arc<Epoch>> {

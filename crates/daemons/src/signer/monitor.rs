@@ -14,6 +14,7 @@ pub struct Monitor {
     pub rejected: AtomicU64,
     pub abstained: AtomicU64,
     pub failed: AtomicU64,
+    pub missed: AtomicU64,
     pub in_hand: AtomicU64,
     pub connections: AtomicU64,
     /// When the inbox was last heard from.
@@ -50,6 +51,7 @@ impl Monitored for Monitor {
                 "Tries that failed, in the policy, the key or the cluster",
                 &self.failed,
             ),
+            ("missed_total", "Decisions that ran out of time in its queues", &self.missed),
             ("connections_total", "Times that it opened its inbox", &self.connections),
             ("in_hand", "Decisions being judged, or waiting to be tried again", &self.in_hand),
         ];

@@ -7,17 +7,18 @@
 //! A policy that reads on, and is silent for much longer than before its last answer, may be gathering
 //! lines. That earns places too.
 
+use super::turns::{Turn, Turns, Urgency};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 /// How long an answer counts, beyond the policy's own latency.
 pub const LATELY: Duration = Duration::from_secs(3);
 
 pub struct Places {
-    free: Semaphore,
+    free: Rc<Turns>,
     /// How long a place lasts. A corrected latency counts for those that are earned already.
     life: Cell<Duration>,
     /// When each added place was earned, the oldest first.
@@ -29,7 +30,7 @@ impl Places {
     pub fn new(least: usize, most: usize) -> Self {
         let most_earned = most.saturating_sub(least);
         Self {
-            free: Semaphore::new(least),
+            free: Turns::new(least),
             life: LATELY.into(),
             earned: RefCell::default(),
             most_earned,
@@ -37,12 +38,12 @@ impl Places {
     }
 
     pub fn is_full(&self) -> bool {
-        self.free.available_permits() == 0
+        self.free.is_full()
     }
 
-    pub async fn take(&self) -> SemaphorePermit<'_> {
+    pub async fn take(&self, urgency: Urgency) -> Turn {
         loop {
-            let place = self.free.acquire().await.expect("it is never closed");
+            let place = self.free.take(urgency).await;
             match self.earned.borrow_mut().pop_front_if(|it| it.elapsed() >= self.life.get()) {
                 Some(_) => place.forget(),
                 None => return place,
@@ -57,7 +58,7 @@ impl Places {
         if earned.len() > self.most_earned {
             earned.pop_front();
         } else {
-            self.free.add_permits(1);
+            self.free.add();
         }
     }
 }
