@@ -21,13 +21,7 @@ pub(crate) struct SignerCommand {
 
 impl SignerCommand {
     pub fn open(line: &str) -> Result<Self> {
-        let program = about("the signer command", || {
-            let mut words = shlex::split(line).unwrap_or_default().into_iter();
-            let name = words.next().ok_or(Problem::BadCommandLine)?;
-            Ok(Program { name, arguments: words.collect() })
-        })?;
-        let key = program.ask("public-key", &[], public::parse_public_key)?;
-        Ok(Self { program, key })
+        Program::open(line).map(|(program, key)| Self { program, key })
     }
 }
 
@@ -56,7 +50,7 @@ impl Signer for SignerCommand {
 }
 
 /// Every signature that `output` could spell. Verification settles which one was meant.
-fn readings(output: &[u8]) -> Vec<Signature> {
+pub(crate) fn readings(output: &[u8]) -> Vec<Signature> {
     let text = text::decode(output).unwrap_or_default();
     let hex = hex::decode(text.split_whitespace().collect::<String>()).unwrap_or_default();
     let base64 = pem::base64(text).unwrap_or_default();
@@ -70,13 +64,24 @@ fn readings(output: &[u8]) -> Vec<Signature> {
         .collect()
 }
 
-struct Program {
-    name: String,
+pub(crate) struct Program {
+    pub name: String,
     /// Kept out of errors, since they may hold a PIN.
-    arguments: Vec<String>,
+    pub arguments: Vec<String>,
 }
 
 impl Program {
+    /// The program that `line` names, and its key.
+    pub fn open(line: &str) -> Result<(Self, PublicKey)> {
+        let program = about("the signer command", || {
+            let mut words = shlex::split(line).unwrap_or_default().into_iter();
+            let name = words.next().ok_or(Problem::BadCommandLine)?;
+            Ok(Self { name, arguments: words.collect() })
+        })?;
+        let key = program.ask("public-key", &[], public::parse_public_key)?;
+        Ok((program, key))
+    }
+
     fn ask<T>(
         &self,
         verb: &str,

@@ -82,6 +82,12 @@ pub enum Problem {
     BadCommandLine,
     #[error("it failed ({0})")]
     CommandFailed(ExitStatus),
+    #[error(
+        "it has ended, or has printed a line that does not start with a number that it was given"
+    )]
+    StoppedServing,
+    #[error("a wallet's program cannot be kept running; put `command:` before it")]
+    KeptWallet,
     #[error("it did not answer within {seconds} s")]
     TimedOut { seconds: u64 },
     #[error("its output is not a signature: expected 64 bytes or DER, as is or in hex or base64")]

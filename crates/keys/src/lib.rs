@@ -15,6 +15,8 @@ mod agent;
 #[cfg(feature = "signers")]
 mod command;
 mod error;
+#[cfg(feature = "signers")]
+mod kept;
 mod misplaced;
 #[cfg(feature = "signers")]
 mod outside;
@@ -46,6 +48,10 @@ pub trait Signer: Send + Sync {
     fn sign_about(&self, message: &[u8], _open: Option<&[u8]>) -> Result<Signature> {
         self.sign(message)
     }
+    /// Whether a signature costs next to nothing. Otherwise each may take a person's touch.
+    fn is_in_memory(&self) -> bool {
+        false
+    }
 }
 
 impl Signer for SecretKey {
@@ -60,13 +66,18 @@ impl Signer for SecretKey {
     fn sign_about(&self, message: &[u8], open: Option<&[u8]>) -> Result<Signature> {
         error::about("the key", || Ok(self.sign_about(message, open)?))
     }
+
+    fn is_in_memory(&self) -> bool {
+        true
+    }
 }
 
 /// Opens the signer that `spec` names:
 ///
 /// - the path of a private key file; `passphrase` is called only if it is encrypted;
 /// - `agent:KEY`, a key in the `ssh-agent` at `SSH_AUTH_SOCK`, named as for [`read_public_key`];
-/// - `command:PROGRAM ARGS`, a program that answers `public-key`, and `sign` or a wallet's `sign-typed-data`.
+/// - `command:PROGRAM ARGS`, a program that answers `public-key`, and `sign` or a wallet's `sign-typed-data`;
+/// - `kept-command:PROGRAM ARGS`, a program that answers `public-key`, and keeps running when given `serve`.
 #[cfg(feature = "signers")]
 pub fn open_signer(
     spec: &str,
@@ -77,6 +88,8 @@ pub fn open_signer(
         Box::new(agent::Agent::from_environment(read_public_key(key)?)?)
     } else if let Some(line) = spec.strip_prefix("command:") {
         Box::new(command::SignerCommand::open(line)?)
+    } else if let Some(line) = spec.strip_prefix("kept-command:") {
+        Box::new(kept::KeptCommand::open(line)?)
     } else if spec.contains(pem::BEGIN) || holds_secret_key(spec) {
         return Err(Error { subject: "the signer given".into(), problem: Problem::SecretForPath });
     } else {
@@ -95,7 +108,7 @@ pub fn public_half(
     spec: &str,
     passphrase: impl FnOnce() -> io::Result<String>,
 ) -> Result<PublicKey> {
-    if spec.starts_with("command:") {
+    if spec.starts_with("command:") || spec.starts_with("kept-command:") {
         return Ok(open_signer(spec, passphrase)?.public_key());
     }
     match read_public_key(spec.strip_prefix("agent:").unwrap_or(spec)) {

@@ -38,8 +38,13 @@ pub fn shown(typed: &str) -> String {
 pub fn redact(spec: &str) -> String {
     let mut words = spec.split_whitespace();
     match words.next() {
-        Some("command:") => format!("command:{} ...", words.next().unwrap_or_default()),
-        Some(first) if first.starts_with("command:") && words.next().is_some() => {
+        Some(kind @ ("command:" | "kept-command:")) => {
+            format!("{kind}{} ...", words.next().unwrap_or_default())
+        }
+        Some(first)
+            if first.trim_start_matches("kept-").starts_with("command:")
+                && words.next().is_some() =>
+        {
             format!("{first} ...")
         }
         _ => spec.into(),

@@ -85,6 +85,12 @@ pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
             message.replace_range(first + 1..last, "...");
         }
         let (path, line) = (path.display(), before.split('\n').count());
+        // The parser takes such a space for part of a value, and blames a missing quote.
+        let is_odd_space = |c: &char| c.is_whitespace() && !c.is_ascii();
+        if let Some(odd) = text.lines().nth(line - 1).and_then(|it| it.chars().find(is_odd_space)) {
+            let odd = u32::from(odd);
+            message = format!("this line has the character U+{odd:04X}, which looks like a space, but is none in TOML: {message}");
+        }
         Error {
             subject: format!("{path}, line {line}{setting}"),
             problem: Problem::Setting(message),

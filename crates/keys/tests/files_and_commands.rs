@@ -172,3 +172,58 @@ fn a_command_is_not_taken_at_its_word() {
     assert!(matches!(open("command:sh -c 'exit"), Problem::BadCommandLine));
     assert!(matches!(open(&format!("command:{}", dir.path("absent"))), Problem::Io(_)));
 }
+
+/// A program that runs `script` when it is given `serve`, and notes each start. The function `answer`
+/// prints the line for a number and a message, which is `yes` or `no`.
+fn kept(dir: &Scratch, key: &SecretKey, script: &str) -> Box<dyn Signer> {
+    for message in ["yes", "no"] {
+        let signature = key.sign(message.as_bytes()).to_string();
+        fs::write(dir.path(&hex::encode(message)), signature).unwrap();
+    }
+    let (folder, public) = (dir.path(""), key.public_key());
+    let program = format!(
+        "cd {folder}; answer() {{ echo \"$1 $(cat $2)\"; }}
+         case $1 in public-key) echo {public};; serve) echo >> starts; {script};; esac"
+    );
+    fs::write(dir.path("program"), program).unwrap();
+    open_signer(&format!("kept-command:sh {}", dir.path("program")), no_passphrase).unwrap()
+}
+
+#[test]
+fn a_kept_command_starts_once_and_may_answer_in_any_order() {
+    let (dir, key) = (Scratch::new(), key(Algorithm::Ed25519));
+    let signer = kept(&dir, &key, "while read a; read b; do answer $b; answer $a; done");
+    std::thread::scope(|scope| {
+        for message in [&b"yes"[..], b"no"] {
+            let (signer, expected) = (&signer, key.sign(message));
+            scope.spawn(move || {
+                (0..20).for_each(|_| assert_eq!(signer.sign(message).unwrap(), expected))
+            });
+        }
+    });
+    assert_eq!(fs::read_to_string(dir.path("starts")).unwrap(), "\n");
+}
+
+#[test]
+fn a_kept_command_that_fails_is_started_again_and_is_not_taken_at_its_word() {
+    let (dir, key) = (Scratch::new(), key(Algorithm::P256));
+    let script =
+        "read n m; case $(wc -l < starts) in 1) exit;; 2) echo Enter PIN; cat > unread;; esac
+                  answer $n 6e6f; while read a; do answer $a; done";
+    let signer = kept(&dir, &key, script);
+    assert!(matches!(problem(signer.sign(b"yes")), Problem::StoppedServing));
+    assert!(matches!(problem(signer.sign(b"yes")), Problem::StoppedServing));
+    assert!(matches!(problem(signer.sign(b"yes")), Problem::WrongSignature(_)));
+    assert_eq!(signer.sign(b"yes").unwrap(), key.sign(b"yes"));
+    assert_eq!(redact("kept-command:hsm --pin 1234"), "kept-command:hsm ...");
+}
+
+#[test]
+fn a_no_break_space_in_toml_is_named() {
+    let parse =
+        |text| parse_toml::<std::collections::BTreeMap<String, u8>>("a.toml".as_ref(), text);
+    for text in ["a = 1\nb\u{a0}= 2", "a = 1\nb =\u{a0}2", "a = 1\nb = 2\u{a0}"] {
+        let said = parse(text).unwrap_err().to_string();
+        assert!(said.contains("line 2") && said.contains("U+00A0"), "{said}");
+    }
+}
