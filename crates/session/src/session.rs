@@ -4,6 +4,7 @@
 use crate::Task;
 use crate::error::{unverified, usage};
 use crate::observer::{Nobody, Observer};
+use crate::signing::Presigned;
 use anyhow::{Result, ensure};
 use futures_util::future::LocalBoxFuture;
 use futures_util::{StreamExt, stream};
@@ -66,7 +67,8 @@ pub struct Session {
     /// The newest version of the roster that is among the pins, or was asked for.
     roster_kept: AtomicU64,
     open_keys: Box<dyn Fn() -> Result<Keys> + Send + Sync>,
-    signers: OnceLock<Keys>,
+    /// All the keys, and those of them that are not in memory.
+    signers: OnceLock<(Keys, Vec<Arc<Presigned>>)>,
     max_life_ms: tokio::sync::OnceCell<Millis>,
 }
 
@@ -126,9 +128,25 @@ impl Session {
 
     /// Its keys. It fails if there are none.
     pub fn signers(&self) -> Result<&[Arc<dyn Signer>]> {
-        let keys = once(&self.signers, &self.open_keys)?;
+        let (keys, _) = self.opened_keys()?;
         ensure!(!keys.is_empty(), usage("this session has no key to sign with"));
         Ok(keys)
+    }
+
+    pub(crate) fn outside_keys(&self) -> Result<&[Arc<Presigned>]> {
+        Ok(&self.opened_keys()?.1)
+    }
+
+    fn opened_keys(&self) -> Result<&(Keys, Vec<Arc<Presigned>>)> {
+        once(&self.signers, || {
+            let (mut keys, mut outside) = ((self.open_keys)()?, Vec::new());
+            for key in keys.iter_mut().filter(|it| !it.is_in_memory()) {
+                let presigned = Arc::new(Presigned::new(key.clone()));
+                *key = presigned.clone();
+                outside.push(presigned);
+            }
+            Ok((keys, outside))
+        })
     }
 
     /// It fails if the settings name no cluster.

@@ -5,6 +5,8 @@ mod forms;
 mod stops;
 pub mod thaws;
 mod thieves;
+#[cfg(feature = "outside-tools")]
+mod touches;
 
 use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_crypto::{Hash, SecretKey};

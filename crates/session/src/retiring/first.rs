@@ -8,12 +8,13 @@ use super::admissions::Admission;
 use super::lanes::Lanes;
 use super::plan::Plan;
 use super::steps::{self, Steps};
+use super::waves::waves;
 use super::{Planner, Question};
-use crate::signing::Done;
+use crate::signing::{Done, Signable};
 use crate::{IN_FLIGHT, Task};
 use anyhow::Result;
-use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{Stream, StreamExt};
 use quorate_protocol::{Epoch, Name, Proposals};
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -60,6 +61,7 @@ impl First {
         let found = planner.admissions_among(offers.await?, &[]).await?.found;
         let found = Vec::from_iter(found.into_iter().filter(Admission::has_votes));
         first.confirm(planner, planner.review(&[], &found))?;
+        planner.sign_ahead(&Vec::from_iter(found.iter().flat_map(Admission::signables)));
         first
             .opposition
             .extend(planner.session.each(Task::Opposing, &found, |it| planner.oppose(it)).await);
@@ -83,6 +85,8 @@ impl First {
         let lanes = &Lanes::new(planner.session).await?;
         let progress = planner.session.observer.begin(Task::Signing, Some(2 * plans.len()));
 
+        let reporting_first = plans.iter().filter(|it| planner.goal.reports_first(&it.live));
+        planner.sign_ahead(reporting_first.filter_map(|it| it.report.as_ref()));
         let report = async |plan: Plan| {
             let mut steps = Steps::new(plan);
             let live = &steps.plan.live;
@@ -117,8 +121,12 @@ impl First {
             progress.advance();
             (name, steps, opposed, result)
         };
-        let all = stream::iter(reported).chain(reporting).map(remove_and_oppose);
-        let mut all = pin!(all.buffer_unordered(usize::MAX));
+        let all = stream::iter(reported).chain(reporting);
+        let all = match planner.session.signs_in_batches() {
+            true => signed_ahead(planner, lanes, all).left_stream(),
+            false => all.right_stream(),
+        };
+        let mut all = pin!(all.map(remove_and_oppose).buffer_unordered(usize::MAX));
         while let Some((name, mut steps, opposed, result)) = all.next().await {
             result.unwrap_or_else(|why| steps.fail(why));
             self.steps.insert(name, steps);
@@ -168,6 +176,32 @@ impl First {
         }
         Ok(steps)
     }
+}
+
+/// Plans each committee's removal and finds what to vote against, and has each wave of those signed at once.
+fn signed_ahead(
+    planner: &Planner<'_>,
+    lanes: &Lanes,
+    all: impl Stream<Item = Steps>,
+) -> impl Stream<Item = Steps> {
+    let prepare = async |mut steps: Steps| {
+        let name = steps.plan.live.committee();
+        let work = async {
+            steps.prepare(planner).await;
+            planner.admissions_in(name).await
+        };
+        // Those are read again after the removal, which reports any failure.
+        let found = lanes.run(name, work).await.unwrap_or_default();
+        (steps, Vec::from_iter(found.iter().flat_map(Admission::signables)))
+    };
+    waves(all.map(prepare).buffer_unordered(usize::MAX)).flat_map(
+        |wave: Vec<(Steps, Vec<Signable>)>| {
+            planner.sign_ahead(
+                wave.iter().flat_map(|(steps, against)| steps.unsigned().chain(against)),
+            );
+            stream::iter(wave.into_iter().map(|(steps, _)| steps))
+        },
+    )
 }
 
 /// The open proposals of `committees` that would seat the key, by whichever way is quicker. The thief

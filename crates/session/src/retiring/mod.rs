@@ -14,6 +14,7 @@ mod scope;
 mod seats;
 mod steps;
 mod trail;
+mod waves;
 
 pub use admissions::{Admission, Admissions};
 pub use forms::OtherForms;

@@ -40,7 +40,7 @@ impl Planner<'_> {
         let mut first = if self.goal.revoke { First::send(self).await? } else { First::default() };
         let Survey {
             names,
-            plans,
+            mut plans,
             seatless,
             mut opposed,
             signing,
@@ -58,6 +58,12 @@ impl Planner<'_> {
         {
             is_declined = true;
             opposed.clear();
+        }
+        if !is_declined && self.session.signs_in_batches() {
+            let planned = Vec::from_iter(plans.iter_mut().flatten());
+            self.session.each(Task::CheckingCommittees, planned, |it| self.fix_terms(it)).await;
+            let against = Vec::from_iter(opposed.iter().flat_map(Admission::signables));
+            self.sign_ahead(plans.iter().flatten().flat_map(Plan::items).chain(&against));
         }
         let opposition = self.session.each(Task::Opposing, &opposed, |it| self.oppose(it)).await;
         let results = self
@@ -226,6 +232,11 @@ async fn await_freezes(planner: &Planner<'_>, all: &mut [Result<Steps>], wait: D
         let stopped = HashSet::<_>::from_iter(stopped.map(|it| it.committee()));
         waiting.retain(|it| stopped.contains(&it.plan.live.committee()));
         drop(progress);
+        if planner.session.signs_in_batches() {
+            let prepare = async |it: &mut &mut Steps| it.prepare(planner).await;
+            planner.session.each(Task::CheckingCommittees, &mut waiting, prepare).await;
+            planner.sign_ahead(waiting.iter().flat_map(|it| it.unsigned()));
+        }
         planner.session.each(Task::Signing, waiting, |it| it.resume(planner)).await;
     }
 }

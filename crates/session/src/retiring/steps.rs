@@ -24,11 +24,13 @@ pub struct Steps {
     pub rotation: Option<Result<Done>>,
     /// One for each decision that was to be rejected.
     pub rejections: Vec<Result<Done>>,
+    /// Its plan has just been made, and may have been signed ahead.
+    is_prepared: bool,
 }
 
 impl Steps {
     pub(crate) fn new(plan: Plan) -> Self {
-        Self { plan, report: None, rotation: None, rejections: Vec::new() }
+        Self { plan, report: None, rotation: None, rejections: Vec::new(), is_prepared: false }
     }
 
     pub(crate) fn declined(plan: Plan) -> Self {
@@ -48,9 +50,24 @@ impl Steps {
         steps
     }
 
-    /// Reads the committee afresh, and signs what is left.
-    pub(crate) async fn resume(&mut self, planner: &Planner<'_>) {
+    /// Makes the plan that [`Self::resume`] will carry out, and signs nothing.
+    pub(crate) async fn prepare(&mut self, planner: &Planner<'_>) {
         self.plan_again(planner).await;
+        planner.fix_terms(&mut self.plan).await;
+        self.is_prepared = true;
+    }
+
+    /// What is left of its plan, apart from rejections.
+    pub(crate) fn unsigned(&self) -> impl Iterator<Item = &Signable> {
+        let report = self.plan.report.iter().filter(|_| !matches!(self.report, Some(Ok(_))));
+        self.plan.votes.iter().chain(report)
+    }
+
+    /// Reads the committee afresh, unless it is prepared, and signs what is left.
+    pub(crate) async fn resume(&mut self, planner: &Planner<'_>) {
+        if !mem::take(&mut self.is_prepared) {
+            self.plan_again(planner).await;
+        }
         self.advance(planner).await;
     }
 

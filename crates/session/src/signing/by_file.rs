@@ -127,6 +127,7 @@ impl<'a> SigningFile<'a> {
         let (keys, count_read) = (session.signing_keys()?, items.len());
         let unsigned =
             Vec::from_iter((0..items.len()).filter(|at| items[*at].signatures.is_empty()));
+        session.presign(&items)?;
         items.iter_mut().try_for_each(|item| session.sign_confirmed(item))?;
         session.add_approvals(&mut items, &unsigned)?;
         save_signed(path, &mut items, count_read)?;

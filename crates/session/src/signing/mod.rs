@@ -10,6 +10,7 @@ mod by_file;
 mod done;
 mod in_force;
 mod orders;
+mod presigned;
 mod signable;
 mod submit;
 mod suspicions;
@@ -21,6 +22,7 @@ pub(crate) use batch::qualify;
 pub use bundle::Bundle;
 pub use by_file::{Contents, PinWarning, SigningFile};
 pub use done::Done;
+pub(crate) use presigned::Presigned;
 pub use signable::{Act, Signable};
 
 use crate::Session;
