@@ -30,7 +30,7 @@ mod webhook;
 
 pub use queue::Queue;
 pub use summary::{proposal_in_json, proposal_in_words};
-pub use webhook::{Address, Kind, Secrets, Webhook};
+pub use webhook::{Address, Kind, Rest, Secrets, Webhook};
 
 /// The field that marks an alarm of a committee which merely invites the watched key.
 pub const INVITED: &str = "invited";

@@ -38,6 +38,8 @@ pub struct Queue<T> {
     ahead_of_a_retry: usize,
     /// The last try was a retry of a seat's alarm, and failed. Such alarms may always be due.
     is_invitations_turn: bool,
+    /// When the receiver asked to be left alone, and for how long. The next try ends it.
+    rest: Option<(Instant, Duration)>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,6 +75,7 @@ impl<T: Clone> Queue<T> {
             count: 0,
             ahead_of_a_retry: 0,
             is_invitations_turn: false,
+            rest: None,
         };
         owed.into_iter().for_each(|body| queue.admit(body, None, true));
         queue
@@ -96,7 +99,10 @@ impl<T: Clone> Queue<T> {
     /// Whether so many openings and outcomes were refused that it should be given no more of those.
     /// It always has room for an alarm.
     pub fn is_full(&self) -> bool {
-        let retries = self.owed_in(|id| id.is_retry && id.is_invitation);
+        let retries = match self.rest {
+            None => self.owed_in(|id| id.is_retry && id.is_invitation),
+            Some(_) => self.owed_in(|id| id.is_invitation),
+        };
         retries.filter(|(_, it)| it.body[ROUTINE] == true).count() >= MOST_REFUSED
     }
 
@@ -162,6 +168,10 @@ impl<T: Clone> Queue<T> {
     /// Waits until something is due. It stays owed until it is [settled](Self::settle) as taken, so
     /// dropping the future loses nothing. If nothing is owed, this never returns.
     pub async fn offer(&mut self) -> (Value, Option<T>) {
+        if let Some((since, asked)) = self.rest {
+            let owes_an_alarm = self.owed_in(|id| !id.is_invitation).next().is_some();
+            sleep_until(since + if owes_an_alarm { asked.min(LONGEST_PAUSE) } else { asked }).await;
+        }
         let Some((id, place, next)) = self.next() else { return std::future::pending().await };
         if place.0 > Instant::now() {
             sleep_until(place.0).await;
@@ -175,9 +185,16 @@ impl<T: Clone> Queue<T> {
 
     /// Ends the last offer. What was not taken comes again after a pause.
     pub fn settle(&mut self, is_taken: bool) {
+        self.rest = None;
         if let Some((id, place)) = self.offered.take() {
             self.settle_at(id, place, is_taken);
         }
+    }
+
+    /// Offers nothing for so long, since the receiver has asked for that. While an alarm is owed, it waits
+    /// only for its longest pause.
+    pub fn rest(&mut self, asked: Duration) {
+        self.rest = Some((Instant::now(), asked));
     }
 
     fn next(&self) -> Option<(&LaneId, Place, &Owed<T>)> {

@@ -3,7 +3,7 @@
 use super::news::{News, Unread};
 use super::{Audience, Delivery};
 use anyhow::{Context, Result, bail};
-use quorate_delivery::{Queue, Webhook};
+use quorate_delivery::{Queue, Rest, Webhook};
 use quorate_programs::{Ended, Guard, Tree, one_line};
 use serde_json::Value;
 use std::ffi::OsString;
@@ -36,6 +36,7 @@ pub struct Pager {
 
 struct Tried {
     is_taken: bool,
+    rest: Option<Rest>,
     has_read_stalled: bool,
 }
 
@@ -83,11 +84,11 @@ impl Pager {
                     body = unread.read(&*audience).await.json;
                     has_read_stalled = body["proposal"].is_null() && began.elapsed() >= SLOW_READ;
                 }
-                let is_taken = match webhook {
+                let (is_taken, rest) = match webhook {
                     Some(webhook) => post(&webhook, body, &*audience).await,
-                    None => offer(&program, guard, &body, &audience).await,
+                    None => (offer(&program, guard, &body, &audience).await, None),
                 };
-                Tried { is_taken, has_read_stalled }
+                Tried { is_taken, rest, has_read_stalled }
             });
         }
         let tried = self.running.join_next().await.expect("one is running")?;
@@ -95,6 +96,7 @@ impl Pager {
             self.reads_resume = Instant::now() + PAUSE_IN_READS;
         }
         self.queue.settle(tried.is_taken);
+        tried.rest.into_iter().for_each(|Rest(asked)| self.queue.rest(asked));
         Ok(())
     }
 
@@ -110,12 +112,11 @@ impl Pager {
     }
 }
 
-/// Returns whether the receiver took it.
-async fn post(webhook: &Webhook, body: Value, audience: &dyn Audience) -> bool {
-    let tell = |why| {
-        audience.note(&format!("the webhook has yet to take an event ({why:#}); trying again"))
-    };
-    webhook.deliver(body).await.map_err(tell).is_ok()
+/// Returns whether the receiver took it, and any rest that it asked for.
+async fn post(webhook: &Webhook, body: Value, audience: &dyn Audience) -> (bool, Option<Rest>) {
+    let Err(why) = webhook.deliver(body).await else { return (true, None) };
+    audience.note(&format!("the webhook has yet to take an event ({why:#}); trying again"));
+    (false, why.downcast_ref().copied())
 }
 
 /// Returns whether the program took it.

@@ -4,9 +4,11 @@
 //! try, so the state file holds only the events, and a restart loses nothing.
 
 mod message;
+mod rest;
 mod secrets;
 
 pub use message::Kind;
+pub use rest::Rest;
 pub use secrets::Secrets;
 
 use crate::ROUTINE;
@@ -75,6 +77,7 @@ impl Webhook {
     }
 
     /// Succeeds once the receiver has taken it, or if it turns out to be of no chosen kind.
+    /// A failure has a [`Rest`] if the receiver has asked for one.
     pub async fn deliver(&self, news: Value) -> Result<()> {
         let id = message::id_of(&news);
         let written = self.writer.write(news).await.context("its details cannot be read")?;
@@ -85,8 +88,11 @@ impl Webhook {
             .header("webhook-id", &id)
             .header("webhook-timestamp", seconds)
             .header("webhook-signature", self.secrets.sign(&format!("{id}.{seconds}.{body}")));
-        let status =
-            request.body(body).send().await.map_err(|why| anyhow!(why.without_url()))?.status();
+        let answer = request.body(body).send().await.map_err(|why| anyhow!(why.without_url()))?;
+        let status = answer.status();
+        if let Some(rest) = Rest::asked_by(&answer).filter(|_| !status.is_success()) {
+            return Err(anyhow!("it answered {status}").context(rest));
+        }
         ensure!(!status.is_redirection(), "it answered {status}, and no redirect is followed");
         ensure!(status.is_success(), "it answered {status}");
         Ok(())

@@ -181,3 +181,19 @@ fn an_alarm_arrives_though_the_queue_is_full_of_openings_that_are_not_taken() {
     assert_eq!(only(&taken, "alarm.waiting")["change"]["item"]["id"], takeover);
     assert!(!desk.read("log").contains(&waiting[..12]), "the queue has no bound");
 }
+
+#[test]
+fn a_receiver_that_asks_for_a_rest_gets_nothing_meanwhile_and_everything_afterwards() {
+    let (desk, mut receiver) = desk();
+    let watch = begun(&desk, &receiver, "state");
+    for reference in ["w-1", "w-2", "w-3"] {
+        open(&desk, reference, "-k alice.key");
+    }
+    receiver.start(&[Excuse::AsksForRest(4)]);
+    let began = std::time::Instant::now();
+    let _watch = Running::start(&desk, &format!("{watch} >log 2>&1"));
+    receiver.wait_for(1);
+    assert!(began.elapsed().as_secs() >= 4);
+    receiver.wait_for(3);
+    assert!(desk.read("log").contains("left alone for 4 s"), "{}", desk.read("log"));
+}

@@ -2,7 +2,7 @@
 
 use crate::desk::Desk;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, header::LOCATION};
+use axum::http::{HeaderMap, StatusCode, header::LOCATION, header::RETRY_AFTER};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Bytes, routing::post};
 use serde_json::Value;
@@ -21,6 +21,8 @@ pub enum Excuse {
     /// To a page that succeeds.
     Redirects,
     Hangs,
+    /// With 429, for so many seconds.
+    AsksForRest(u64),
 }
 
 #[derive(Default)]
@@ -66,6 +68,9 @@ async fn take(State(log): State<Arc<Mutex<Log>>>, headers: HeaderMap, body: Byte
         None => StatusCode::NO_CONTENT.into_response(),
         Some(Excuse::Fails) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
         Some(Excuse::Redirects) => (StatusCode::FOUND, [(LOCATION, "/login")]).into_response(),
+        Some(Excuse::AsksForRest(seconds)) => {
+            (StatusCode::TOO_MANY_REQUESTS, [(RETRY_AFTER, seconds)]).into_response()
+        }
         Some(Excuse::Hangs) => std::future::pending().await,
     }
 }
