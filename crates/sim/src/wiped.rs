@@ -17,6 +17,13 @@ fn generation_of(request: &Request) -> Option<GenerationId> {
     }
 }
 
+/// Level 7 asks for no stamp. A loss or the upgrade then ends such a founding, as a new generation ends any other.
+pub(crate) fn lacks_a_stamp(request: &Request, answer: &Answer) -> bool {
+    let is_unstamped = matches!(request, Request::Found(_)) && generation_of(request).is_none();
+    is_unstamped
+        && matches!(answer, Err(Failure::Refused(Refusal::Invalid { reason })) if reason.contains("must name one generation"))
+}
+
 impl Wiped {
     pub fn note(&mut self, signed: &Request, now: u64) {
         generation_of(signed).into_iter().for_each(|id| _ = self.0.entry(id).or_insert(now));
@@ -31,6 +38,9 @@ impl Wiped {
         // A report names no generation. Its committee's name now has another genesis, which the checker does not tell from its own.
         let is_for_the_lost = matches!(answer, Err(Failure::Refused(Refusal::NameTaken { .. })));
         if is_for_the_lost && !self.0.is_empty() && matches!(request, Request::Report(_)) {
+            return &UNSEEN;
+        }
+        if lacks_a_stamp(request, answer) {
             return &UNSEEN;
         }
         let Some(lost_at) = generation_of(request).and_then(|id| self.0.get(&id)) else {

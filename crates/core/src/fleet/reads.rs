@@ -5,7 +5,7 @@ use crate::host::Host;
 use itertools::Itertools;
 use quorate_crypto::PublicKey;
 use quorate_planted::planted;
-use quorate_protocol::fleet::{Charter, RosterHistory, RosterReceipt, SignedOrder};
+use quorate_protocol::fleet::{Charter, RosterHistory, RosterReceipt, SignedOrder, since};
 use quorate_protocol::ledger::{Cause, Head, Record};
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{CommitteeView, Committees, Revocation};
@@ -55,7 +55,7 @@ pub(super) fn answer(
         return Ok(Err(Refusal::invalid("the request names no committee").into()));
     };
     if let Request::Founding { .. } = **request {
-        return founding(view, committee, heads[0].0);
+        return founding(host, view, committee, heads[0].0);
     }
     let Some(epoch) = view.epoch(&committee)? else {
         // Until its shard first serves, the fleet committee is in the charter only.
@@ -82,16 +82,26 @@ pub(super) fn answer(
 }
 
 /// The generation that a founding of `committee` must name.
-fn founding(view: &View, committee: Name, shard: ShardId) -> Result<Answer, Stop> {
+fn founding(host: &Host, view: &View, committee: Name, shard: ShardId) -> Result<Answer, Stop> {
     let generation_id = match view.links(&committee, 1, 1)?.first() {
         Some(genesis) => genesis.epoch().config().stamps().next(),
         // The shard has yet to serve for the first time.
         None if view.generation_id().is_none() => {
             return Ok(Err(Unknown::NoLeader { shard }.into()));
         }
-        None => view.generation_id(),
+        None => view.generation_id().filter(|_| needs_a_stamp(host, view)),
     };
     Ok(Ok(Reply::Founding { generation_id }))
+}
+
+/// The payers of 0.9.0 take a stamp for a revoked key, and then no longer hold the approvals of a key that
+/// leaves in a freeze. A leader of 0.9.0 allows such a rotation. So while the fleet can have such a leader, a
+/// founding gets a stamp only on a shard that has lost data, which takes no founding without one.
+fn needs_a_stamp(host: &Host, view: &View) -> bool {
+    use GenerationCause::{Rebuild, Restore, Salvage, Wipe};
+    host.level >= since::STAMPED_FOUNDINGS
+        || host.settings.stand_ins.earlier.is_some()
+        || view.births().iter().any(|it| matches!(it.cause, Salvage | Rebuild | Wipe | Restore))
 }
 
 /// What holds a committee's approvals, as far as the ledger can tell.

@@ -1,7 +1,8 @@
 //! Foundings go on at every stage of the rolling upgrade, and the last release reads the new ones.
 
 use crate::fleet_of_the_last_release;
-use crate::harness::until;
+use crate::harness::{BINARY, Network, until};
+use quorate_cluster::LocalCluster;
 
 #[test]
 fn both_releases_found_until_the_upgrade_is_finished_and_the_last_reads_all_that_is_founded() {
@@ -39,4 +40,59 @@ fn both_releases_found_until_the_upgrade_is_finished_and_the_last_reads_all_that
         "$old" committee history young --out chain.json
         "$old" verify chain.json
     "#);
+}
+
+/// Upgrades the one node, founds a committee with this release, and has `a` and `c` approve its rent.
+const FOUND: &str = r#"
+    "$new" cluster down --dir $dir; "$new" cluster up --dir $dir; "$new" fleet status --healthy --wait 5min
+    for who in a b c; do "$old" key generate $who.key; done
+    "$new" committee found young a.pub b.pub c.pub --threshold 2 -k a.key -k b.key -k c.key -y
+    "$old" rotation propose young --pardon lost --approve -k a.key -k b.key -y
+    "$old" decision open young rent --reference rent --approve -k a.key -k c.key -y --json > rent.json
+    "$old" rotation propose young --freeze --approve -k a.key -k b.key -y"#;
+const GO_BACK: &str = r#"
+    "$new" fleet status --healthy --wait 5min; "$new" cluster down --dir $dir
+    "$old" cluster up --dir $dir; "$old" fleet status --healthy --wait 5min"#;
+const REMOVE: &str =
+    r#""$old" rotation propose young --remove c --routine --approve -k a.key -k b.key -y"#;
+/// Prints the exit code of the last release's payer, which is 11 for an approval that it holds.
+const THAW_AND_PAY: &str = r#"
+    "$old" rotation propose young --unfreeze --approve -k a.key -k b.key -y
+    id=$(sed -n 's/.*"id": *"\([0-9a-f]*\)".*/\1/p' rent.json | head -1)
+    code=0; "$old" decision wait young $id || code=$?; echo $code"#;
+
+#[test]
+fn the_last_release_holds_for_a_key_that_leaves_in_a_freeze_in_a_committee_that_this_one_founded() {
+    let (_network, sh) = fleet_of_the_last_release("--nodes 1 --shards 1");
+    let said = sh(&["dir=.", FOUND, GO_BACK, REMOVE, THAW_AND_PAY].join("\n"));
+    assert_eq!(said.lines().last(), Some("11"), "{said}");
+}
+
+/// A restored fleet takes only foundings with a stamp. It gives a shell in which `$dir` is that fleet.
+fn restored_fleet() -> ([Network; 2], impl Fn(&str) -> String) {
+    let (first, sh) = fleet_of_the_last_release("--nodes 1 --shards 1");
+    sh(r#""$old" fleet backup --out backup; "$old" cluster down --dir .
+        "$old" cluster restore --from backup --dir two"#);
+    let cluster = LocalCluster::open(BINARY.as_ref(), &first.dir.path().join("two")).unwrap();
+    let restored = Network::of(cluster, tempfile::tempdir().unwrap());
+    let sh = move |it: &str| sh(&format!("dir=two; export QUORATE_CLUSTER=two/cluster.toml; {it}"));
+    sh(
+        r#""$old" cluster up --dir two; "$old" fleet close-proving -k fleet/operator.key -y --timeout 60s"#,
+    );
+    ([restored, first], sh)
+}
+
+#[test]
+fn where_a_founding_needs_a_stamp_an_upgraded_node_lets_no_key_leave_so() {
+    let (_networks, sh) = restored_fleet();
+    let said = sh(&format!("{FOUND}\n{REMOVE} 2>&1 || echo refused"));
+    assert!(said.ends_with("refused\n") && said.contains("invalid"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "open bug T1: ")]
+fn nor_does_the_last_release_pay_there() {
+    let (_networks, sh) = restored_fleet();
+    let said = sh(&[FOUND, GO_BACK, REMOVE, THAW_AND_PAY].join("\n"));
+    assert_eq!(said.lines().last(), Some("11"), "open bug T1: {said}");
 }

@@ -27,8 +27,19 @@ impl ShardState {
             [_] => Err(Refusal::Interrupted),
             [] if !self.saved.has_v8_entry && self.last_loss_ms() == 0 => Ok(()),
             _ => Err(Refusal::invalid(
-                "a founding must name one generation of its shard; make it with a client of 0.10.0 or later",
+                "a founding must name one generation of its shard; make it with a client of 0.10.0 or later, \
+                and draft it again if it is from before `finish-upgrade`",
             )),
+        }
+    }
+
+    /// The payers of 0.9.0 take a stamp for a revoked key, and then pay what a key signed that left in a freeze.
+    /// Level 8 refuses such a rotation in every committee. At level 7 only a leader can, since replicas of
+    /// 0.9.0 apply it.
+    pub(super) fn check_leavers_if_stamped(live: &Epoch, next: &Epoch) -> Result<(), Refusal> {
+        match live.check_leavers(next) {
+            Err(why) if live.config().stamps().next().is_some() => Err(Refusal::invalid(why)),
+            _ => Ok(()),
         }
     }
 

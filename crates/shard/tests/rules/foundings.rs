@@ -83,3 +83,32 @@ fn replicas_read_the_stamp_only_from_level_8() {
         assert_eq!(has_vault(&mut shard), is_applied);
     }
 }
+
+/// The payers of 0.9.0 hold such a key's approvals only in a committee that has no stamp.
+#[test]
+fn at_level_7_no_key_leaves_a_stamped_committee_in_a_freeze_unless_it_is_revoked() {
+    for is_stamped in [true, false] {
+        let mut shard = at_level(7);
+        shard.name = "vault".parse().unwrap();
+        let id = is_stamped.then(|| shard.state.generation_id());
+        let epoch = Epoch::first_in(id, shard.charter.network(), shard.name, config("abc", 2));
+        let link = Link::found(epoch.unwrap(), "abc".chars().map(key));
+        shard.run(Request::Found(link.into())).unwrap();
+        shard.rotate(Config { frozen: true, ..config("abc", 2) });
+
+        let mut next = Config { frozen: true, ..config("ab", 2) };
+        assert_eq!(shard.propose('a', next.clone()).is_err(), is_stamped);
+        let live = shard.live();
+        let (Request::Propose(proposal), item) = shard.proposing(&live, 'a', next.clone()) else {
+            panic!()
+        };
+        let approval = |by| match item.vote(by, Choice::Approve) {
+            Request::Vote(vote) => vote.endorsement(),
+            _ => unreachable!(),
+        };
+        let approved = Approved { proposal: *proposal, approvals: ['a', 'b'].map(approval).into() };
+        assert_eq!(shard.run(Request::Enact(approved.into())).is_err(), is_stamped);
+        next.revoke(key('c').public_key());
+        shard.rotate(next);
+    }
+}

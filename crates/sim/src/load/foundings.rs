@@ -25,6 +25,8 @@ pub(super) struct Foundings {
 struct Founding {
     link: Arc<Link>,
     was_acknowledged: bool,
+    /// It has no stamp, and a read has since asked for one.
+    is_outdated: bool,
     /// The generations, other than its own, in which a read has shown that it is not on record.
     absent_in: BTreeSet<GenerationId>,
 }
@@ -32,7 +34,12 @@ struct Founding {
 impl Foundings {
     /// The thief reads every founding from its chain.
     pub fn note(&mut self, link: Arc<Link>) {
-        self.signed.push(Founding { link, was_acknowledged: false, absent_in: BTreeSet::new() });
+        self.signed.push(Founding {
+            link,
+            was_acknowledged: false,
+            is_outdated: false,
+            absent_in: BTreeSet::new(),
+        });
     }
 
     pub fn requests(&self) -> Vec<Request> {
@@ -76,10 +83,13 @@ impl Foundings {
         answer: &Answer,
     ) {
         match (request, answer) {
-            (
-                &Request::Founding { committee },
-                &Ok(Reply::Founding { generation_id: Some(id) }),
-            ) => self.handle_generation(world, client, committee, id),
+            (&Request::Founding { committee }, &Ok(Reply::Founding { generation_id })) => {
+                self.handle_generation(world, client, committee, generation_id)
+            }
+            // Its founders draft it again, as the refusal advises.
+            (Request::Found(link), _) if crate::wiped::lacks_a_stamp(request, answer) => {
+                client.send(world, 500, Request::Founding { committee: link.epoch().committee() })
+            }
             (Request::Found(link), _) => {
                 let Some(it) = self.signed.iter_mut().find(|it| it.link == *link) else { return };
                 match answer {
@@ -104,18 +114,21 @@ impl Foundings {
         world: &mut World,
         client: &mut Client,
         committee: Name,
-        id: GenerationId,
+        id: Option<GenerationId>,
     ) {
         if self.latecomers.get_mut(&committee).is_some_and(|it| !std::mem::replace(it, true)) {
             let (key, member) = operator(1);
             let (network, config) = (world.charter.network(), Config::new(vec![member], 1));
-            let epoch = Epoch::first_in(Some(id), network, committee, config);
+            let epoch = Epoch::first_in(id, network, committee, config);
             self.note(Link::found(epoch.expect("a valid epoch"), [key]).into());
         }
         for it in self.signed.iter_mut().filter(|it| it.link.epoch().committee() == committee) {
-            if it.link.epoch().config().stamps().all(|own| own != id) {
-                it.absent_in.insert(id);
+            let own = it.link.epoch().config().stamps().next();
+            // One with no stamp is sent only while the service asks for none, and once more by the thief.
+            if own.is_none() && id.is_some() && std::mem::replace(&mut it.is_outdated, true) {
+                continue;
             }
+            it.absent_in.extend(id.filter(|id| own != Some(*id)));
             client.send(world, 0, Request::Found(it.link.clone()));
         }
     }
