@@ -529,9 +529,19 @@ fn a_vote_after_the_revocation_still_counts_and_its_reply_says_that_the_approval
         [(1, 2), (1, THIEF), (1, 2)].map(|(by, approver)| story.open(by, approver));
     story.rotate(0, revoke_thief);
     assert_eq!(story.tally(thiefs.read()).clearance, None);
-    assert_eq!([story.approve(&sound), story.approve(&thiefs)], [Some(Clear), Some(Revoked)]);
+    assert_eq!(story.approve(&sound), Some(Clear));
+    let deferred = story.script.world.call(0, thiefs.vote(THIEF));
+    assert!(matches!(deferred, Err(Failure::Unknown(Unknown::Unsettled { .. }))), "{deferred:?}");
+    assert_eq!(story.tally(thiefs.read()).outcome, Outcome::Open);
     story.rotate(0, |it| it.frozen = true);
     assert_eq!(story.approve(&frozen), Some(Frozen));
+
+    // It counts at the deadline, although nobody sends it again.
+    story.script.cut_power(&[0, 1, 2]);
+    story.script.start(&[0, 1, 2]);
+    story.script.world.sleep(600_000);
+    assert_eq!(story.tally(thiefs.read()).clearance, Some(Revoked));
+    assert_eq!(story.approve(&thiefs), Some(Revoked));
 }
 
 #[test]

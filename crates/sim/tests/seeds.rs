@@ -15,7 +15,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("outcomes", "Barred"),
     ("refusals", "Reported"),
     ("runs", "cutoffs stops rival_pardons stopped"),
-    ("runs", "held_requests fatal_zones failed_reads lost_foundings_refused"),
+    ("runs", "held_requests fatal_zones failed_reads lost_foundings_refused deferred_votes"),
     ("given_up", "contradicted forked"),
     ("clearances", "Clear Frozen Revoked"),
     ("modes", "paced dozing spaced_syncs stand_ins"),

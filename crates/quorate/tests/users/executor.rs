@@ -3,11 +3,11 @@
 mod level_7;
 mod lost_states;
 mod old_payers;
-mod open_bugs;
 mod past_the_bounds;
 mod programs;
 mod rates;
 mod restores;
+mod revoked_votes;
 mod skipped_references;
 mod stalls;
 mod state;

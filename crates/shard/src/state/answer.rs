@@ -169,6 +169,12 @@ impl ShardState {
             {
                 self.done(request, Err(why.into()))
             }
+            Ok(Answering::NotYet)
+                if let Request::Vote(vote) = request
+                    && let Err(why) = self.check_not_deferred(vote) =>
+            {
+                self.done(request, Err(why.into()))
+            }
             Ok(Answering::NotYet) => match request.committee().zip(self.search_before(request)) {
                 Some((name, search)) => self
                     .lookup(name, search, self.reveals(Some(name)))

@@ -100,7 +100,7 @@ impl ShardState {
             self.deadlines.queue.pop();
             match self.decisions.find(serial) {
                 _ if !self.is_open(serial) => {}
-                Some(place) => drop(self.end_decision(place, Outcome::Expired)),
+                Some(place) => self.end_at_deadline(place),
                 None => self.expire_proposal(serial),
             }
         }

@@ -3,6 +3,7 @@
 mod audits;
 mod bounds;
 mod budgets;
+mod deferred;
 mod effects;
 mod enactments;
 mod envelopes;

@@ -1,6 +1,6 @@
 //! Named rules, against an evaluator that shares no code with them and only tries every outcome.
 
-use crate::shard::{Item, Shard, VERIFIER, config, key};
+use crate::shard::{Item, LIFE_MS, Shard, VERIFIER, config, key};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::Subscription;
 use quorate_protocol::*;
@@ -69,13 +69,25 @@ struct Trial {
     script: Vec<(char, Choice)>,
     yes: String,
     no: String,
+    /// Whether the approval of `d`, who gets revoked, waits for the deadline.
+    is_deferred: bool,
 }
 
 impl Trial {
     fn step(&mut self, shard: &mut Shard) {
         let Some((who, choice)) = self.script.pop() else { return };
-        let answer = shard.vote(&self.item, who, choice);
         let before = self.evaluator.outcome(&self.yes, &self.no);
+        let others = "abcexy".replace(|it| self.yes.contains(it) || self.no.contains(it), "");
+        if (who, choice, before) == ('d', Choice::Approve, Outcome::Open)
+            && self.evaluator.has_vote(who)
+            && shard.live().has_revoked(&key(who).public_key())
+            && self.evaluator.could_pass(&self.yes, &others)
+        {
+            let answer = shard.run_unchecked(&self.item.vote(who, choice));
+            self.is_deferred = matches!(answer, Some(Err(Failure::Unknown(_))));
+            return assert!(self.is_deferred, "{answer:?}");
+        }
+        let answer = shard.vote(&self.item, who, choice);
         if !self.evaluator.has_vote(who) {
             assert_eq!(answer, Err(Refusal::NotAVoter { epoch: 1 }));
         } else if before == Outcome::Open {
@@ -109,7 +121,8 @@ fn every_way_to_vote_agrees_with_the_evaluator_while_the_rules_rotate() {
             script.rotate_left(turn);
             let item = open(&mut shard, opener, &RULES[rule][..1]).unwrap();
             let evaluator = Evaluator { rule: RULES[rule], opener };
-            trials.push(Trial { item, evaluator, script, yes: String::new(), no: String::new() });
+            let (yes, no) = Default::default();
+            trials.push(Trial { item, evaluator, script, yes, no, is_deferred: false });
         }
     }
     let revoked = [key('d').public_key()].into();
@@ -127,9 +140,19 @@ fn every_way_to_vote_agrees_with_the_evaluator_while_the_rules_rotate() {
     }
     let (trust, live) = (shard.trust(), shard.live());
     assert_eq!(shard.chain().verify_any_genesis(&trust), Ok(live.clone()));
-    for Trial { item, evaluator, yes, no, .. } in trials {
+    // Those that have a deferred vote are judged last, after the deadline.
+    trials.sort_by_key(|it| it.is_deferred);
+    let mut life_ms = Some(LIFE_MS);
+    for Trial { item, evaluator, mut yes, no, is_deferred, .. } in trials {
+        life_ms.take_if(|_| is_deferred).into_iter().for_each(|it| shard.wait(it));
+        if is_deferred && evaluator.outcome(&yes, &no) == Outcome::Open {
+            yes.push('d');
+        }
         let (tally, mut proof) = (shard.tally(&item), shard.certificate(&item));
-        let outcome = evaluator.outcome(&yes, &no);
+        let outcome = match evaluator.outcome(&yes, &no) {
+            Outcome::Open if is_deferred => Outcome::Expired,
+            outcome => outcome,
+        };
         let clearance =
             evaluator.passes(&yes).then(|| match evaluator.passes(&yes.replace('d', "")) {
                 true => Clearance::Clear,

@@ -13,6 +13,7 @@ pub(in crate::state) struct Added {
     pub holds: crate::state::reports::Holds,
     pub recording: crate::state::abandoned::Recording,
     pub event_hashes: crate::state::events::EventHashes,
+    pub deferred: crate::state::decision::deferred::Deferred,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {

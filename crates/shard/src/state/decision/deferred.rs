@@ -1,0 +1,111 @@
+//! Approvals by revoked keys, which count only at the deadline.
+//!
+//! The epoch that a decision captured judges it alone, so a key that was revoked since can still approve it.
+//! But an approval that rests on such a key is held for ever. If its vote counted at once, a thief could end
+//! every open decision just before its last honest vote came, and so have them all held.
+//!
+//! So the leader logs that vote with no weight, and nothing counts or acknowledges it until the decision
+//! would expire. To every client that looks as if the network had delayed it, so the captured epoch still
+//! judges alone. `journal/rules/deferred-votes.md` has the other designs.
+
+use super::Decision;
+use crate::state::batch::VoteEffect;
+use crate::state::slab::Place;
+use crate::state::votes::{SeatVote, Votes};
+use crate::state::{LogIndex, Serial, ShardState};
+use quorate_planted::planted;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Choice, Epoch, Seat, Unknown, Vote};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The weight with which a deferred approval is logged. No juror has it.
+pub(in crate::state) const DEFERRED: u16 = 0;
+
+/// The deferred approvals of each decision, packed as its [`Votes`] are.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(in crate::state) struct Deferred(BTreeMap<Serial, Vec<u8>>);
+
+impl Deferred {
+    pub fn has(&self, decision: Serial, seat: Seat) -> bool {
+        self.of(decision).is_some_and(|it| it.choice_of(seat, false).is_some())
+    }
+
+    /// `offset` is the number of entries since the open. Of two copies, the first is kept.
+    pub fn add(&mut self, decision: Serial, approval: SeatVote, offset: LogIndex) {
+        if !self.has(decision, approval.seat) {
+            let mut all = self.of(decision).unwrap_or_else(Votes::new);
+            all.push(approval, offset);
+            self.0.insert(decision, all.as_bytes().into());
+        }
+    }
+
+    pub fn forget(&mut self, decision: Serial) {
+        self.0.remove(&decision);
+    }
+
+    fn of(&self, decision: Serial) -> Option<Votes> {
+        self.0.get(&decision).map(|bytes| Votes::from_bytes(bytes))
+    }
+}
+
+impl ShardState {
+    /// Whether it is an approval by a revoked key, from level 8. No epoch seats a key that it has revoked.
+    #[inline]
+    pub(in crate::state) fn is_by_a_revoked_key(&self, decision: &Decision, vote: &Vote) -> bool {
+        let live = self.committee(decision.slot).live();
+        live.number != decision.epoch
+            && self.saved.has_v8_entry
+            && vote.choice == Choice::Approve
+            && live.epoch.has_revoked(&vote.voter)
+            && !planted!("revoked-vote-counts-at-once")
+    }
+
+    /// Whether the decision could still get an approval that is not held. If not, waiting saves nothing.
+    pub(in crate::state) fn is_worth_deferring(
+        &self,
+        decision: &Decision,
+        captured: &Epoch,
+    ) -> bool {
+        let (live, jury) = (self.live_in(decision.slot), decision.jury(captured));
+        let is_willing = |seat: &Seat| {
+            !live.has_revoked(&captured.members()[usize::from(*seat)].key)
+                && decision.votes.choice_of(*seat, false) != Some(Choice::Reject)
+        };
+        let willing = (0..captured.members().len() as Seat).filter(is_willing);
+        let at_best = jury.count_seats(willing.map(|seat| (seat, Choice::Approve)));
+        at_best.outcome == Outcome::Approved && !live.has_revoked(&jury.opener().key)
+    }
+
+    /// The answer to a vote that has been deferred. It may yet count, so it is not refused.
+    pub(in crate::state) fn check_not_deferred(&self, vote: &Vote) -> Result<(), Unknown> {
+        let is_deferred = |(decision, captured): (&Decision, &Epoch)| {
+            let seat = captured.seat_of(&vote.voter);
+            seat.is_some_and(|seat| self.saved.v8.deferred.has(decision.serial, seat))
+        };
+        if vote.choice == Choice::Approve
+            && self.decision_of(vote.committee, &vote.id).is_some_and(is_deferred)
+        {
+            let reason = "this key is revoked, so its approval is kept until the deadline, and counts then if the decision is still open";
+            return Err(Unknown::Unsettled { reason: reason.into() });
+        }
+        Ok(())
+    }
+
+    /// Ends an open decision whose deadline has come. Its deferred approvals count first, in their order.
+    pub(in crate::state) fn end_at_deadline(&mut self, place: Place) {
+        let Decision { serial, opened_at, .. } = self.decisions[place];
+        let deferred =
+            self.saved.v8.deferred.of(serial).filter(|_| !planted!("deferred-vote-is-lost"));
+        for (seat_vote, offset) in deferred.iter().flat_map(Votes::iter) {
+            let decision = &self.decisions[place];
+            let weight = decision.jury(self.captured_by(decision)).weight_of(seat_vote.seat);
+            let effect = VoteEffect { decision: serial, seat_vote, weight };
+            let counted = self.apply_vote(opened_at + offset, effect, false);
+            if counted.is_some_and(|(tally, _)| tally.outcome != Outcome::Open) {
+                return;
+            }
+        }
+        self.end_decision(place, Outcome::Expired);
+    }
+}
