@@ -69,5 +69,5 @@ pub fn stand_guard() {
     let mut sessions = std::mem::take(&mut *left());
     keep_inhabited(&mut sessions);
     sessions.extend(running.values());
-    end_sessions(sessions, &Vec::from_iter(running.into_keys()));
+    end_sessions(sessions);
 }

@@ -4,12 +4,13 @@
 //! its pipes, and to end it is to end all of them. A [`Guard`] does that if the caller is killed.
 //! In a container, [`init`] collects the processes that have lost their parents.
 //!
-//! A process that detaches itself as a daemon does is found by a mark that it inherits. Once its
+//! A process that detaches itself as a daemon does is still a descendant of the tree's keeper. Once its
 //! program has succeeded, it has left the tree.
 //! `journal/clients/one-runner-of-programs.md` has the reasons for this design.
 
 mod guard;
 pub mod init;
+mod keeper;
 mod line;
 mod processes;
 mod tree;

@@ -1,24 +1,11 @@
 //! Finds the processes of a program in `/proc`, and kills them.
 
-use rustix::process::{
-    Pid, Resource, Rlimit, Signal, kill_process, kill_process_group, setrlimit, test_kill_process,
-};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use std::collections::HashSet;
 use std::{fs, io, thread, time::Duration};
 
-/// The variable that holds the number of a program's start, for where a hard limit leaves no room for [`mark`].
-pub const MARK: &str = "QUORATE_PROGRAM";
-
 const FIRST_LOOK: Duration = Duration::from_millis(2);
 const LAST_LOOK: Duration = Duration::from_millis(250);
-
-/// Marks this process and all its descendants with the number of a start. It does not allocate.
-///
-/// The mark is the limit on file locks, which Linux keeps but does not enforce. A child that clears its
-/// environment, closes its files and founds a session still has it, and needs a privilege to raise it.
-pub fn mark(start: u64) -> io::Result<()> {
-    Ok(setrlimit(Resource::Locks, Rlimit { current: Some(start), maximum: Some(start) })?)
-}
 
 /// Kills a process and its descendants, parents first.
 pub fn end_family(first: Pid) {
@@ -41,30 +28,29 @@ pub fn keep_inhabited(sessions: &mut HashSet<i32>) {
     }
 }
 
-/// Kills these sessions, those that their members' children have founded, and those of processes that
-/// have the mark of one of `starts`. Returns once none of them runs. A member that may not be killed,
-/// such as one under `sudo`, is waited for.
-pub fn end_sessions(mut sessions: HashSet<i32>, starts: &[u64]) {
-    let marks = HashSet::from_iter(starts.iter().map(u64::to_string));
-    let mut pause = FIRST_LOOK;
+/// Kills the members of these sessions and all their descendants. Returns once none of them runs. One that
+/// may not be killed, such as one under `sudo`, is waited for.
+///
+/// Each session is or was led by a keeper. That and its stand-in are spared, and end once nothing is below them.
+pub fn end_sessions(mut sessions: HashSet<i32>) {
+    let (keepers, mut pause) = (sessions.clone(), FIRST_LOOK);
     while !sessions.is_empty() {
-        let (processes, mut members) = (running_processes(), HashSet::new());
-        sessions.extend(processes.iter().filter(|it| it.has_any(&marks)).map(|it| it.session));
-        while let Some(next) = processes.iter().find(|it| {
-            let is_founder = it.id == it.session && members.contains(&it.parent);
-            !members.contains(&it.id) && (is_founder || sessions.contains(&it.session))
-        }) {
-            members.insert(next.id);
-            sessions.insert(next.session);
+        let mut processes = running_processes();
+        let mut members: Vec<Process> = Vec::new();
+        // Parents go first, so that no script takes its child's death for an answer.
+        while let Some(next) = (processes.iter())
+            .position(|it| keepers.contains(&it.id) || members.iter().any(|by| by.id == it.parent))
+            .or_else(|| processes.iter().position(|it| sessions.contains(&it.session)))
+        {
+            sessions.insert(processes[next].session);
+            members.push(processes.remove(next));
         }
-        let members = processes.iter().filter(|it| members.contains(&it.id));
-        // The leaders' groups go first, so that no script takes its child's death for an answer.
-        let groups = sessions.iter().copied().chain(members.map(|it| it.group));
-        for group in groups.filter_map(Pid::from_raw) {
+        for group in members.iter().map(|it| it.group) {
+            let signal = if keepers.contains(&group) { Signal::CONT } else { Signal::KILL };
             // It may have ended by itself.
-            let _ = kill_process_group(group, Signal::KILL);
+            Pid::from_raw(group).into_iter().for_each(|it| _ = kill_process_group(it, signal));
         }
-        sessions.retain(|session| processes.iter().any(|it| it.session == *session));
+        sessions.retain(|session| members.iter().any(|it| it.session == *session));
         thread::sleep(pause);
         pause = LAST_LOOK.min(2 * pause);
     }
@@ -75,22 +61,6 @@ struct Process {
     parent: i32,
     group: i32,
     session: i32,
-}
-
-impl Process {
-    fn has_any(&self, marks: &HashSet<String>) -> bool {
-        let shows = |file: &str, separator: char, label: &str| {
-            let text = fs::read(format!("/proc/{}/{file}", self.id)).unwrap_or_default();
-            let text = String::from_utf8_lossy(&text);
-            let values = text.split(separator).filter_map(|it| it.strip_prefix(label));
-            values.flat_map(|it| it.split([' ', '='])).any(|it| marks.contains(it))
-        };
-        // Anyone can read a limit and copy it, and so have us wait for a process that we cannot kill.
-        let is_ours = || Pid::from_raw(self.id).is_some_and(|it| test_kill_process(it).is_ok());
-        !marks.is_empty()
-            && (shows("limits", '\n', "Max file locks") || shows("environ", '\0', MARK))
-            && is_ours()
-    }
 }
 
 /// Without the dead, which stay in their sessions until some parent reaps them.

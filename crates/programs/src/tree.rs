@@ -1,16 +1,19 @@
 //! A program together with all that it has started.
 //!
-//! A daemon's program leads a session, which its children stay in even if they found a process group,
-//! as `timeout` does, and their parent dies. A session has no terminal, so a program that may ask a
-//! person for a PIN stays in ours, and its tree is found by parents alone.
+//! A daemon's program runs below a [keeper](crate::keeper), which leads its session. A session has no
+//! terminal, so a program that may ask a person for a PIN stays in ours, and has no keeper.
 
 use crate::guard::{Guard, News};
-use crate::processes::{MARK, end_family, end_sessions, mark};
-use rustix::process::{Pid, setsid};
+use crate::keeper;
+use crate::processes::{end_family, end_sessions};
+use rustix::process::{Pid, Signal, kill_process_group, setsid};
 use std::hash::{BuildHasher, RandomState};
+use std::os::{fd::AsFd, unix::process::ExitStatusExt};
 use std::{future::pending, io, process::ExitStatus, thread, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::unix::pipe;
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use tokio::signal::unix::{self, SignalKind};
 
 /// How long output is still read after the first process has ended. It may be on its way through a
 /// filter, as with `exec > >(tee log)`. A helper such as a tunnel may hold the pipe for ever.
@@ -18,7 +21,8 @@ const LINGER: Duration = Duration::from_secs(1);
 
 /// Dropping it kills all of it, unless it has succeeded. Only [`Self::end`] waits for that.
 pub struct Tree {
-    first: Child,
+    /// The keeper, or a program at the terminal.
+    child: Child,
     session: Option<Session>,
 }
 
@@ -33,9 +37,13 @@ pub enum Ended {
 
 struct Session {
     id: Pid,
-    /// What the guard knows it by, and its mark, so it is random. A start that fails never tells its caller the process id.
+    /// What the guard knows it by. A start that fails never tells its caller the process id.
     start: u64,
     guard: Option<Guard>,
+    /// It brings the program's status.
+    report: pipe::Receiver,
+    status: Vec<u8>,
+    resumptions: unix::Signal,
 }
 
 impl Tree {
@@ -43,32 +51,36 @@ impl Tree {
     #[expect(unsafe_code, reason = "the standard library has no safe way to start a session")]
     pub fn start(mut command: Command, guard: Option<Guard>) -> io::Result<Self> {
         let (start, own) = (RandomState::new().hash_one(()), guard.clone());
-        command.env(MARK, start.to_string());
+        let (reader, writer) = io::pipe()?;
+        let report = pipe::Receiver::from_owned_fd(reader.into())?;
+        let resumptions = unix::signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
         let enlist = move || {
-            _ = mark(start);
             let session = setsid()?;
-            own.iter().try_for_each(|guard| guard.tell(start, News::Began(session)))
+            own.iter().try_for_each(|guard| guard.tell(start, News::Began(session)))?;
+            // SAFETY: this runs between the fork and the exec.
+            unsafe { keeper::step_in(writer.as_fd()) }
         };
         // SAFETY: `enlist` only makes system calls, and neither allocates nor takes a lock.
-        let first = spawn(unsafe { command.pre_exec(enlist) })
+        let child = spawn(unsafe { command.pre_exec(enlist) })
             .inspect_err(|_| guard.iter().for_each(|guard| _ = guard.tell(start, News::Gone)))?;
-        let id = id_of(&first).expect("it has just started");
-        Ok(Self { first, session: Some(Session { id, start, guard }) })
+        let id = id_of(&child).expect("it has just started");
+        let session = Session { id, start, guard, report, status: Vec::new(), resumptions };
+        Ok(Self { child, session: Some(session) })
     }
 
     /// It keeps the terminal, and so also gets the signals that are typed there.
     pub fn start_at_terminal(mut command: Command) -> io::Result<Self> {
-        Ok(Self { first: command.spawn()?, session: None })
+        Ok(Self { child: command.spawn()?, session: None })
     }
 
     /// For a caller that converses with it. Both must be piped.
     pub fn take_pipes(&mut self) -> (ChildStdin, ChildStdout) {
-        self.first.stdin.take().zip(self.first.stdout.take()).expect("both are piped")
+        self.child.stdin.take().zip(self.child.stdout.take()).expect("both are piped")
     }
 
     /// Returns once the first process has ended, and its last output has had time to come.
     pub async fn fall_silent(&mut self) -> io::Result<()> {
-        self.first.wait().await?;
+        self.status().await?;
         tokio::time::sleep(LINGER).await;
         Ok(())
     }
@@ -76,7 +88,7 @@ impl Tree {
     /// Writes `input` and reads up to `most_output` bytes, each if that stream is piped, and waits.
     pub async fn run(&mut self, input: &[u8], most_output: u64) -> io::Result<Ended> {
         let (stdin, stdout, mut output) =
-            (self.first.stdin.take(), self.first.stdout.take(), vec![]);
+            (self.child.stdin.take(), self.child.stdout.take(), vec![]);
         let feed = async {
             if let Some(mut stdin) = stdin {
                 // A program may answer without reading, so only its status and its answer are judged.
@@ -96,9 +108,13 @@ impl Tree {
             if output.len() as u64 > most_output {
                 return Ok(Ended::Overlong);
             }
-            let status = self.first.wait().await?;
+            let status = self.status().await?;
             if !status.success() {
                 return Ok(Ended::Badly(status));
+            }
+            if self.session.is_some() {
+                // Without the keeper, a helper that has detached itself is no longer part of the tree.
+                self.child.kill().await?;
             }
             self.session.take().into_iter().for_each(Session::leave_to_guard);
             Ok(Ended::Well(output))
@@ -106,7 +122,15 @@ impl Tree {
         tokio::select! { ended = listen => ended, never = feed => never }
     }
 
-    /// Returns once none of its session runs.
+    /// Waits for the program's first process.
+    async fn status(&mut self) -> io::Result<ExitStatus> {
+        match &mut self.session {
+            Some(session) => session.status().await,
+            None => self.child.wait().await,
+        }
+    }
+
+    /// Returns once none of it runs.
     pub async fn end(mut self) {
         if let Some(session) = self.session.take() {
             tokio::task::spawn_blocking(|| session.end()).await.expect("it does not panic");
@@ -119,14 +143,26 @@ impl Drop for Tree {
         match self.session.take() {
             // If no thread can be had, or this process exits first, the guard still has it.
             Some(session) => drop(thread::Builder::new().spawn(|| session.end())),
-            None => id_of(&self.first).into_iter().for_each(end_family),
+            None => id_of(&self.child).into_iter().for_each(end_family),
         }
     }
 }
 
 impl Session {
+    async fn status(&mut self) -> io::Result<ExitStatus> {
+        loop {
+            tokio::select! {
+                read = self.report.read_buf(&mut self.status) => if read? == 0 { break },
+                // The program may have stopped this process through its stand-in, which is still stopped.
+                _ = self.resumptions.recv() => kill_process_group(self.id, Signal::CONT).unwrap_or(()),
+            }
+        }
+        let status = self.status.first_chunk().ok_or(io::Error::other("its parent was killed"))?;
+        Ok(ExitStatus::from_raw(i32::from_ne_bytes(*status)))
+    }
+
     fn end(self) {
-        end_sessions([self.id.as_raw_pid()].into(), &[self.start]);
+        end_sessions([self.id.as_raw_pid()].into());
         self.tell(News::Gone);
     }
 

@@ -301,9 +301,25 @@ fn so_does_one_that_resets_its_limits_too() {
 
 #[cfg(feature = "outside-tools")]
 #[test]
-#[should_panic(expected = "open bug C7: ")]
 fn so_does_one_that_sets_a_lower_limit() {
-    assert!(!outlives_its_failed_payer("prlimit --pid $$ --locks=9"), "open bug C7: it runs on");
+    assert!(!outlives_its_failed_payer("prlimit --pid $$ --locks=9"), "it runs on");
+}
+
+#[test]
+fn so_does_one_whose_payer_kills_the_executor() {
+    assert!(!outlives_a_payer("true", "kill -9 $PPID; sleep 120", 137), "it runs on");
+}
+
+#[test]
+fn a_payer_that_has_stopped_the_executor_is_done_once_somebody_resumes_that() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "rent", "alice bob");
+    desk.write("pay", "kill -STOP $PPID");
+    desk.ok(&format!(
+        "{EXECUTOR} --once --from-start -- sh pay &
+        until grep -q '^State:.T' /proc/$!/status; do sleep 0.05; done; kill -CONT $!; wait $!"
+    ));
+    assert_eq!(desk.execute(0, "", ""), NOTHING);
 }
 
 /// These are the two executions of *Past the bounds*. `orders` stands for a bank's queue, from which no
@@ -331,15 +347,20 @@ fn a_payer_that_failed_after_it_handed_its_transfer_on_looks_like_one_that_did_n
     assert!(seen[0].len() == 1 && seen[0] == seen[1], "{seen:?}");
 }
 
-/// The child is detached, has no environment, and begins with `first`.
 fn outlives_its_failed_payer(first: &str) -> bool {
+    outlives_a_payer(first, "exit 1", 1)
+}
+
+/// The child is detached, has no environment, and begins with `first`. Its payer ends with `last`,
+/// and the executor with `code`.
+fn outlives_a_payer(first: &str, last: &str, code: i32) -> bool {
     let desk = treasury(ONE_NODE);
     desk.approve("treasury", "rent", "alice bob");
     desk.write("work", "touch began; until [ -e go ]; do sleep 0.05; done; touch transfer");
     desk.write("child", format!("{first}; exec flock alive timeout 120 sh work"));
     let detach = "(env -i PATH=$PATH setsid sh child > /dev/null 2>&1 &)";
-    desk.write("pay", format!("{detach}; until [ -e began ]; do sleep 0.05; done; exit 1"));
-    desk.exits(1, &format!("{EXECUTOR} --once --from-start -- sh pay"), "");
+    desk.write("pay", format!("{detach}; until [ -e began ]; do sleep 0.05; done; {last}"));
+    desk.exits(code, &format!("{EXECUTOR} --once --from-start -- sh pay; exit $?"), "");
     desk.ok("touch go; flock alive true");
     desk.path("transfer").exists()
 }

@@ -1,0 +1,124 @@
+//! The two processes that stand between a daemon and each of its programs.
+//!
+//! ```text
+//! daemon ── keeper ─┬─ stand-in ── program ── its children
+//!                   └─ descendants that have lost their parents
+//! ```
+//!
+//! The *keeper* is a subreaper, so Linux makes it the parent of every orphan below it. Whatever a process
+//! does to detach itself, it stays a descendant of the keeper, which lives for as long as it has any.
+//!
+//! A script may stop its daemon with `kill -9 $PPID`. That must not kill the keeper, so the program's parent
+//! is a *stand-in* for the daemon, and the daemon gets every signal that the program sends to it.
+//!
+//! Both are forks of a process with threads, so they make only system calls. They neither allocate nor lock.
+
+#![expect(unsafe_code, reason = "no safe interface forks, or waits for signals without a handler")]
+
+use libc::{c_int, c_uint, pid_t, sigset_t};
+use std::ffi::CStr;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::{io, mem, ptr::null_mut};
+
+/// Makes this process the keeper, and returns only in the process that is to run the program.
+/// The program's status is written to `report`, which is closed once the stand-in has gone.
+///
+/// # Safety
+///
+/// Call it only between a fork and an exec.
+pub(crate) unsafe fn step_in(report: BorrowedFd<'_>) -> io::Result<()> {
+    // SAFETY: these are system calls, and each pointer is to a local value.
+    unsafe {
+        let (daemon, mut all, mut before) = (libc::getppid(), mem::zeroed(), mem::zeroed());
+        // It closes nothing. Once they have forked, the two could no longer say that Linux lacks this call.
+        close_from(c_uint::MAX)?;
+        checked(libc::prctl(libc::PR_SET_CHILD_SUBREAPER, 1))?;
+        libc::sigfillset(&mut all);
+        checked(libc::sigprocmask(libc::SIG_SETMASK, &all, &mut before))?;
+        if let stand_in @ 1.. = checked(libc::fork())? {
+            settle_as(c"keeper", report);
+            keep(daemon, stand_in);
+        }
+        if let program @ 1.. = checked(libc::fork())? {
+            settle_as(c"stand-in", report);
+            stand_in_for(daemon, program, &all);
+        }
+        checked(libc::setpgid(0, 0))?;
+        checked(libc::sigprocmask(libc::SIG_SETMASK, &before, null_mut())).map(drop)
+    }
+}
+
+/// The only file that the two keep open.
+const REPORT: c_int = 0;
+
+/// Takes a name that `killall quorate` does not match, and lets go of the daemon's files and the program's pipes.
+unsafe fn settle_as(name: &CStr, report: BorrowedFd<'_>) {
+    // SAFETY: the caller never returns to the code that owns those files.
+    unsafe {
+        libc::prctl(libc::PR_SET_NAME, name.as_ptr());
+        libc::dup2(report.as_raw_fd(), REPORT);
+        _ = close_from(1);
+    }
+}
+
+/// Collects its children until none is left. It passes on the signals that the stand-in cannot catch.
+unsafe fn keep(daemon: pid_t, mut stand_in: pid_t) -> ! {
+    let mut status = 0;
+    // SAFETY: these are system calls, and each pointer is to a local value.
+    unsafe {
+        while let child @ 1.. = libc::waitpid(-1, &mut status, libc::WUNTRACED | libc::WCONTINUED) {
+            if child != stand_in {
+                continue;
+            }
+            let signal = match status {
+                it if libc::WIFSTOPPED(it) => Some(libc::SIGSTOP),
+                it if libc::WIFCONTINUED(it) => Some(libc::SIGCONT),
+                it => libc::WIFSIGNALED(it).then_some(libc::SIGKILL),
+            };
+            // If the daemon has gone, its id may be another process's.
+            if let Some(signal) = signal.filter(|_| libc::getppid() == daemon) {
+                libc::kill(daemon, signal);
+            }
+            if libc::WIFEXITED(status) || libc::WIFSIGNALED(status) {
+                stand_in = 0;
+                libc::close(REPORT);
+            }
+        }
+        libc::_exit(0)
+    }
+}
+
+/// Passes signals on until the program has ended, and then reports its status.
+unsafe fn stand_in_for(daemon: pid_t, program: pid_t, all: &sigset_t) -> ! {
+    // SAFETY: these are system calls, and each pointer is to a local value.
+    unsafe {
+        let (mut status, mut about) = (0, mem::zeroed());
+        loop {
+            match libc::sigwaitinfo(all, &mut about) {
+                libc::SIGCHLD if libc::waitpid(program, &mut status, libc::WNOHANG) == program => {
+                    libc::write(REPORT, (&raw const status).cast(), size_of::<c_int>());
+                    libc::_exit(0)
+                }
+                -1 | libc::SIGCHLD | libc::SIGCONT => {}
+                // A supervisor that signals every process of a service signals the daemon too.
+                _ if is_outsider(about.si_pid()) => {}
+                signal => _ = libc::kill(daemon, signal),
+            }
+        }
+    }
+}
+
+/// A sender that has already ended, as the command `kill` may have, counts as one of the program's.
+fn is_outsider(sender: pid_t) -> bool {
+    // SAFETY: it takes no pointer.
+    sender == 0 || unsafe { ![-1, libc::getsid(0)].contains(&libc::getsid(sender)) }
+}
+
+unsafe fn close_from(first: c_uint) -> io::Result<c_int> {
+    // SAFETY: the caller uses none of those files again.
+    checked(unsafe { libc::syscall(libc::SYS_close_range, first, c_uint::MAX, 0) } as c_int)
+}
+
+fn checked(result: c_int) -> io::Result<c_int> {
+    if result == -1 { Err(io::Error::last_os_error()) } else { Ok(result) }
+}
