@@ -183,6 +183,25 @@ fn more_reads_than_every_disk_can_serve_keep_out_no_other_committees() {
     assert!(certificates.len() >= 25, "{}", certificates.len());
 }
 
+/// Each read takes most of a request's patience, so none that first waits for another can be in time.
+#[test]
+fn a_chain_waits_for_no_certificate_of_another_committee() {
+    let mut script = crate::references::archiving(Scenario::calm(1, 1, 1));
+    let id = script.approved(0).id;
+    script.world.sleep(crate::references::ARCHIVED_MS);
+    script.world.machine(0).slow_lanes_ms.insert(Lane::Lookup, 1800);
+    let read =
+        Request::Certificate { committee: script.name, id, generation_id: None, times: false };
+    let chain = Request::Chain { committee: Name::fleet(), from: 1, limit: 1, times: false };
+    (0..600).for_each(|nth| script.world.submit_after(50 * nth, 0, nth, read.clone()));
+    (1..=10).for_each(|at| script.world.submit_after(2500 * at, 0, 1000 * at, chain.clone()));
+    let mut answers = Vec::new();
+    while answers.len() < 610 {
+        answers.extend(script.world.advance(u64::MAX));
+    }
+    assert_eq!(answers.iter().filter(|(tag, it)| *tag >= 600 && it.is_ok()).count(), 10);
+}
+
 #[test]
 fn a_leader_whose_reads_are_slow_or_hang_hands_over_although_its_syncs_are_quick() {
     for (lane, slow_ms) in [
