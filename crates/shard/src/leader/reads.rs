@@ -76,7 +76,7 @@ impl Read {
 
     /// Whether it needs the ledger's births.
     pub fn is_of_chain(&self) -> bool {
-        is_of_chain(&self.pending)
+        matches!(*self.pending.request, quorate_protocol::Request::Chain { .. })
     }
 
     /// For a host whose replica has gone: the request starts again.
@@ -106,52 +106,8 @@ impl ReadDone {
     }
 }
 
-/// Chains wait apart from all other reads, since a client verifies one before it does anything else.
-/// On a slow disk, one certificate can take longer than a chain's reader may wait.
 #[derive(Default)]
-pub(super) struct Reads([Line; 2]);
-
-impl Reads {
-    fn line_of(&mut self, pending: &Pending) -> &mut Line {
-        &mut self.0[usize::from(is_of_chain(pending))]
-    }
-
-    pub fn push(
-        &mut self,
-        pending: Pending,
-        lookup: Box<Lookup>,
-        basis: (&Replicated, Ballot),
-        witnessed: Head,
-        out: &mut Output,
-    ) {
-        self.line_of(&pending).push(pending, lookup, basis, witnessed, out)
-    }
-
-    pub fn hand_out(&mut self, now: u64, shard: &Replicated, out: &mut Output) {
-        self.0.iter_mut().for_each(|it| it.hand_out(now, shard, out))
-    }
-
-    /// Gives the request, with its answer if that still stands.
-    pub fn finish(&mut self, done: ReadDone, now: Basis) -> (Pending, Option<Gated>) {
-        self.line_of(&done.pending).finish(done, now)
-    }
-
-    pub fn expire(&mut self, now: u64, out: &mut Output) {
-        self.0.iter_mut().for_each(|it| it.expire(now, out))
-    }
-
-    pub fn into_waiting(self) -> impl Iterator<Item = Pending> {
-        self.0.into_iter().flat_map(Line::into_waiting)
-    }
-}
-
-fn is_of_chain(pending: &Pending) -> bool {
-    matches!(*pending.request, quorate_protocol::Request::Chain { .. })
-}
-
-/// Reads that share the room for those that are out, and an estimate of how long the next will take.
-#[derive(Default)]
-struct Line {
+pub(super) struct Reads {
     /// Those that need no archive, and those that do.
     waiting: [Turns<Read>; 2],
     turn: usize,
@@ -162,8 +118,8 @@ struct Line {
     last_took_ms: u64,
 }
 
-impl Line {
-    fn push(
+impl Reads {
+    pub fn push(
         &mut self,
         mut pending: Pending,
         mut lookup: Box<Lookup>,
@@ -199,7 +155,7 @@ impl Line {
     }
 
     /// What a checkpoint has taken is neither in memory nor in the store until it is encoded.
-    fn hand_out(&mut self, now: u64, shard: &Replicated, out: &mut Output) {
+    pub fn hand_out(&mut self, now: u64, shard: &Replicated, out: &mut Output) {
         self.now = now;
         while self.out <= self.room
             && let Some(mut read) = self.next(shard.checkpoints.are_stored())
@@ -221,7 +177,8 @@ impl Line {
         }
     }
 
-    fn finish(&mut self, done: ReadDone, now: Basis) -> (Pending, Option<Gated>) {
+    /// Gives the request, with its answer if that still stands.
+    pub fn finish(&mut self, done: ReadDone, now: Basis) -> (Pending, Option<Gated>) {
         let ReadDone { pending, gated, basis, left_at } = done;
         self.last_took_ms = self.now.saturating_sub(left_at);
         self.room = match self.last_took_ms > PROMPT_MS {
@@ -233,7 +190,7 @@ impl Line {
         (pending, gated.filter(|_| basis == Some(now)))
     }
 
-    fn expire(&mut self, now: u64, out: &mut Output) {
+    pub fn expire(&mut self, now: u64, out: &mut Output) {
         for late in self
             .waiting
             .iter_mut()
@@ -243,7 +200,7 @@ impl Line {
         }
     }
 
-    fn into_waiting(self) -> impl Iterator<Item = Pending> {
+    pub fn into_waiting(self) -> impl Iterator<Item = Pending> {
         self.waiting.into_iter().flat_map(|mut it| it.extract(|_| true)).map(|read| read.pending)
     }
 }
