@@ -20,7 +20,7 @@ Alice has approved in a 2-of-3, Carol's key is revoked, and its thief approves. 
 
 A second model proposed to keep Bob's later signature beside the final tally, and to clear the approval with it. That keeps P4, but makes a double payment. `revoked` is documented to last for ever, and the manual says to open such a decision anew. If the members have done so and Bob's delayed vote then arrives, both are clear. The libraries' feeds would also have passed the first for good. So we judged that by reading, and did not build it.
 
-A later reader [did not accept that no fix exists](../testing/what-gave-way-in-0100.md#past-the-bounds), so T14 is a known issue again.
+A later reader [did not accept that no fix exists](../testing/what-gave-way-in-0100.md#past-the-bounds), so T14 was a known issue again. It is now [fixed](../rules/deferred-votes.md).
 
 ## Limits that the manual states
 

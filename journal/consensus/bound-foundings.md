@@ -49,7 +49,7 @@ A proof after a restore ignores the stamp, since a proved committee is held unti
 A second model attacked the design before it was built. It found no way for disks alone to keep a generation's id across the loss of a witnessed founding. Machines that are resumed with their memory do keep it, and those are already past the bounds.
 
 It also found that `revoked` is not quite unread. Several rules took an empty list to mean that no key had been revoked. Two were fast paths of reads, which every new committee would have left at its first rotation. One was the hold on a key that leaves in a freeze. All now leave the stamp out.
-The payers of 0.9.0 cannot, so they lack that hold in a new committee. From level 8 the service refuses such a rotation, and the changelog names the gap until then.
+The payers of 0.9.0 cannot, so they lack that hold in a new committee. From level 8 the service refuses such a rotation, and until then [few committees get a stamp](stamps-at-level-7.md).
 
 Tests found three more:
 

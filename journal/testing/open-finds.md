@@ -13,8 +13,6 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 | H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
 | M60, M63, M86, M103, M107 | Each file names a cure or a reason |
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |
-| C7 | A cgroup or a namespace of process ids for each program |
-| T14 | Count a revoked key's vote only at the deadline, if it is still needed then. [A second reader](what-gave-way-in-0100.md#past-the-bounds) proposed that, and nobody has attacked it |
 | M96, M13 | [The same reading](what-gave-way-in-0100.md) says what each could use. Each first needs a test that is expected to fail |
 | K3 | One cure was tried, and failed |
 | W3, P45, E39, J23, J27, U3, T12, M94 | No fix has been tried |
@@ -28,7 +26,8 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - In the simulator, opens with references wait for a rotation after a salvage, so a committee that cannot rotate never gets those back.
 - `close-proving` was once accepted while the whole old fleet was only paused.
 - In 2 of 56 runs, full disks took 82 s to free themselves in place of 52 s, probably by one more interval between checkpoints.
-- With every node's reads at 150 ms and 40 readers of another committee, a veto from a new home once missed a lock of 12 s. With eight more tabs of the page over HTTP/1.1, a veto took 17 s.
+- With every node's reads at 150 ms, 40 readers of a chain of 21 epochs [stalled its whole shard](../clients/bugs/v10-a-veto-waited-for-a-chain.md), probably by reads on the core's thread. With eight more tabs of the page over HTTP/1.1, a veto took 17 s.
+- No seed notices if a revoked key's vote [counts at once](../rules/deferred-votes.md#what-checks-it).
 - A log that is left only on a node which its shard has moved off is set aside, and its decisions read `interrupted`. That is so after all the voters are wiped, [unless that node wins their election](../storage/bugs/v10-a-history-on-a-node-that-had-left.md), and [after a timeline is given up](../consensus/proving-the-fork.md#what-no-design-can-keep). Both are past the bounds of D, but the bytes exist, so another design could use them.
 - Seed 603001992 once stalled past the bounds, but passes at `16625378` and two neighbours. Four older seeds with slow answers have no script: 80019051, 61000807, 73004919 and 320011776.
 - With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered, and in a third 19,625 expired. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. All were on a busy machine.

@@ -56,3 +56,5 @@ A cgroup or a namespace of process ids would end that one child, and would make 
 `a_payer_that_failed_after_it_handed_its_transfer_on_looks_like_one_that_did_nothing` shows both executions. It replaces `so_does_one_that_sets_a_lower_limit`, which was expected to fail.
 
 Two readers then [held that a row with a cure must stay](../../testing/what-gave-way-in-0100.md#past-the-bounds). So the hidden child is a known issue again, and its test is back beside the new one.
+
+**Since.** It is fixed by [a keeper for each program](../a-keeper-for-each-program.md).
