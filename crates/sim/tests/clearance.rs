@@ -2,6 +2,8 @@
 
 #[path = "clearance/doubts.rs"]
 mod doubts;
+#[path = "clearance/old_history.rs"]
+mod old_history;
 #[path = "clearance/payer.rs"]
 mod payer;
 #[path = "clearance/random.rs"]

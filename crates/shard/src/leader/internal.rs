@@ -1,14 +1,15 @@
 //! What a serving leader logs unasked.
 
 use super::gate::Gate;
+use super::old_history::Searcher;
 use super::service_clock::{Probe, ServiceClock};
 use crate::replicated::Replicated;
 use crate::state::{Command, PARTS_OF_RETENTION};
-use crate::{Context, Effect, Shortage};
+use crate::{Context, Effect, Output, Shortage};
 use quorate_consensus::Index;
 use quorate_protocol::fleet::RosterReceipt;
 use quorate_protocol::fleet::since;
-use quorate_protocol::ledger::Ballot;
+use quorate_protocol::ledger::{Ballot, Head};
 use quorate_protocol::{Millis, Name, ShardId};
 
 /// Every node stores every mark, so both spans grow with the number of shards. The fleet then
@@ -48,6 +49,7 @@ pub(super) struct InternalCommands {
     lived: Option<(Millis, u64)>,
     /// The last version of the roster for which it has logged a second receipt.
     vouched: u64,
+    pub searcher: Searcher,
 }
 
 /// An entry that the shard needs even if no request does. It may be for its time alone.
@@ -94,7 +96,10 @@ impl InternalCommands {
         // A salvage forgets that proving is open, so the node's own word counts too.
         let is_closed =
             closes || !state.awaits_closing() && (!cx.is_restored || cx.has_closed_proving);
+        commands.extend(self.searcher.finding());
+        // The closing of proving cannot wait, since a committee founded after it would be held for the loss.
         if is_closed
+            && (closes || !state.has_guesses_to_check())
             && !state.records_holds()
             && cx.level.max(state.level()) >= since::RECORDED_HOLDS
         {
@@ -138,6 +143,7 @@ impl InternalCommands {
         has_mark: bool,
     ) {
         self.logged_at = index;
+        self.searcher.logged();
         self.record_outcomes_at.take_if(|at| *at <= cx.clock());
         self.vouched = self.receipt(cx, shard).map_or(self.vouched, |it| it.version);
         self.lock_clock.logged(cx, shard);
@@ -147,6 +153,19 @@ impl InternalCommands {
         if has_mark {
             let gap_ms = MARK_GAP_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             self.next_mark_at = cx.clock() + gap_ms;
+        }
+    }
+
+    /// Goes on with the search of the old history, unless its last finding may have yet to be applied.
+    pub fn search(
+        &mut self,
+        cx: &Context<'_>,
+        shard: &Replicated,
+        ledger: (Ballot, Head),
+        out: &mut Output,
+    ) {
+        if shard.applied >= self.logged_at {
+            self.searcher.advance(cx.clock(), shard, ledger, out);
         }
     }
 
@@ -188,6 +207,7 @@ impl InternalCommands {
         let due =
             expiry.map(|span| cx.clock() + span).into_iter().chain(steps.into_iter().flatten());
         let due = due.chain([self.mark_at(shard, gate)]).chain(self.record_outcomes_at);
+        let due = due.chain([self.searcher.next_deadline(shard)]);
         due.filter(|at| *at > cx.clock()).min().unwrap_or(u64::MAX)
     }
 

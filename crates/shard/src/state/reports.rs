@@ -12,6 +12,7 @@ mod doubts;
 mod elders;
 mod holds;
 mod inferred;
+mod old_history;
 mod salvage;
 mod unfinished;
 
@@ -20,6 +21,8 @@ pub(super) use docket::first_report_bytes;
 pub(super) use elders::{Inquiries, Inquiry};
 pub(super) use holds::Holds;
 pub(super) use inferred::CutShort;
+pub(super) use old_history::Unsearched;
+pub use old_history::{Finding, FirstReports, HistorySearch};
 pub use salvage::Witnessed;
 
 use super::folded::Next;

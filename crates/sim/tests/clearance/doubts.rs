@@ -3,26 +3,31 @@
 use super::*;
 use reply::Revocation::Unfinished;
 
-const LOCK: Safeguards =
+pub(super) const LOCK: Safeguards =
     Safeguards { rotation_delay_ms: 20_000, veto_threshold: 2, recovery: None };
 
 impl Story {
-    fn locked(first_level: fleet::Level) -> Self {
+    pub(super) fn locked(first_level: fleet::Level) -> Self {
         let mut story = Self::of(Scenario { first_level, ..Scenario::calm(9, 3, 1) });
         story.rotate(0, |it| it.safeguards = Some(LOCK));
         story
     }
 
+    pub(super) fn after_the_migration(&mut self) -> Option<reply::Revocation> {
+        self.script.world.migrate();
+        self.script.world.sleep(5000);
+        self.script.view(0).revocation
+    }
+
     fn after_the_upgrade(&mut self) -> Option<reply::Revocation> {
+        self.after_the_migration();
         let script = &mut self.script;
-        script.world.migrate();
-        script.world.sleep(5000);
         script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
         script.world.sleep(5000);
         script.view(0).revocation
     }
 
-    fn after_a_salvage(&mut self) -> Option<reply::Revocation> {
+    pub(super) fn after_a_salvage(&mut self) -> Option<reply::Revocation> {
         let script = &mut self.script;
         let shard = script.replicas(0);
         script.cut_power(&shard);
@@ -32,7 +37,7 @@ impl Story {
         script.view(shard[0]).revocation
     }
 
-    fn after_waiting_out(&mut self, last: Request) -> Option<reply::Revocation> {
+    pub(super) fn after_waiting_out(&mut self, last: Request) -> Option<reply::Revocation> {
         self.script.insist(0, last).unwrap();
         self.script.world.sleep(2 * LOCK.rotation_delay_ms);
         let view = self.script.view(0);
@@ -78,8 +83,8 @@ fn the_upgrade_holds_for_a_quorum_of_which_a_member_has_since_left() {
 }
 
 /// Five of six can rotate. Returns the fifth approval of the thief's revocation, unsent.
-fn backed_by_four(first_level: fleet::Level) -> (Story, Request) {
-    let mut story = Story::of(Scenario { first_level, ..Scenario::calm(9, 3, 1) });
+pub(super) fn backed_by_four(scenario: Scenario, first_level: fleet::Level) -> (Story, Request) {
+    let mut story = Story::of(Scenario { first_level, ..scenario });
     let all = [1, 2, THIEF, 4, 5, 6];
     let seated = Config::new(all.map(|who| operator(who).1).into(), 1);
     let mut next = Config { rotation_threshold: 5, safeguards: Some(LOCK), ..seated };
@@ -93,7 +98,7 @@ fn backed_by_four(first_level: fleet::Level) -> (Story, Request) {
 #[test]
 fn a_salvage_holds_for_a_quorum_that_is_larger_than_its_reports_show() {
     for level in [7, fleet::LEVEL] {
-        let (mut story, last) = backed_by_four(level);
+        let (mut story, last) = backed_by_four(Scenario::calm(9, 3, 1), level);
         story.script.insist(0, last).unwrap();
         assert_eq!(story.after_a_salvage(), Some(Unfinished));
     }
@@ -101,20 +106,11 @@ fn a_salvage_holds_for_a_quorum_that_is_larger_than_its_reports_show() {
 
 #[test]
 fn but_not_for_four_who_were_no_quorum() {
-    assert_eq!(backed_by_four(fleet::LEVEL).0.after_a_salvage(), None);
-}
-
-#[test]
-#[should_panic(expected = "open bug M111: ")]
-fn nor_does_level_8_keep_what_level_7_has_guessed_of_them() {
-    let (mut story, _) = backed_by_four(7);
-    story.after_a_salvage();
-    story.upgrade();
-    assert!(story.script.view(0).revocation.is_none(), "open bug M111: it is held");
+    assert_eq!(backed_by_four(Scenario::calm(9, 3, 1), fleet::LEVEL).0.after_a_salvage(), None);
 }
 
 /// In their order, in which the first get the places for reports.
-fn strangers(count: usize) -> Vec<quorate_crypto::PublicKey> {
+pub(super) fn strangers(count: usize) -> Vec<quorate_crypto::PublicKey> {
     let former = |nth: usize| quorate_crypto::Hash::of(&nth.to_le_bytes()).0;
     let keys = (0..).filter_map(|nth| quorate_crypto::PublicKey::from_bytes(&former(nth)).ok());
     std::collections::BTreeSet::from_iter(keys.take(count)).into_iter().collect()
@@ -164,28 +160,4 @@ fn past_a_thousand_held_keys_the_loss_stands_for_the_rest() {
         Pardon::after(&story.script.epoch, [Suspect::LOST, keys[MAX_REVOKED].into()], Nonce::ZERO);
     let last = story.prepare_edit(0, |it| it.pardon = pardon);
     assert_eq!(story.after_waiting_out(last), None);
-}
-
-#[test]
-fn the_history_shows_an_old_revocation_that_a_rival_cut_short_by_dropping_the_safeguards() {
-    let mut story = Story::locked(quorate_sim::LEVEL_OF_OLD_DATA);
-    let rival = story.prepare_edit(0, |it| it.safeguards = None);
-    for last in [rival, story.prepare_edit(0, revoke_thief)] {
-        story.script.insist(0, last).unwrap();
-        story.script.world.sleep(15_000);
-    }
-    assert_eq!(story.script.view(0).epoch.config().safeguards, None);
-    assert_eq!(story.after_the_upgrade(), None);
-    story.script.epoch = story.script.view(0).epoch;
-    let read = Request::History { committee: story.script.name, after: None, limit: 100 };
-    let Ok(Reply::Items(history)) = story.script.insist(0, read) else { panic!("no history") };
-    let unsettled = |live: &Epoch| {
-        let pardons = Vec::from_iter(live.config().pardon.clone());
-        let waited = history.proposals.iter().filter(|it| it.has_waited_in_vain());
-        Vec::from_iter(waited.flat_map(|it| it.proposal.body.unsettled_revocations(live, &pardons)))
-    };
-    assert_eq!(unsettled(&story.script.epoch), [operator(THIEF).1.key]);
-    let last = story.prepare_pardon(operator(THIEF).1.key.into());
-    story.script.execute(0, last);
-    assert_eq!(unsettled(&story.script.epoch), []);
 }

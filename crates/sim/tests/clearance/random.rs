@@ -6,6 +6,7 @@
 
 use super::*;
 use quorate_crypto::PublicKey;
+use quorate_sim::LEVEL_OF_OLD_DATA;
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use reply::Revocation::{self, Lost, Unfinished, Unknown};
 use std::collections::BTreeSet;
@@ -24,6 +25,11 @@ struct Model {
     is_lost: bool,
     /// A shard at level 7 has lost data since the last pardon of everything, and so has had to guess.
     is_guessed: bool,
+    /// Those of the held keys whose revocation a quorum has approved.
+    accused: BTreeSet<PublicKey>,
+    /// Whether a key has been reported since the last pardon, and whether the shard has restarted since that.
+    has_had_reports: bool,
+    has_restarted: bool,
 }
 
 impl Model {
@@ -59,6 +65,10 @@ struct Run {
     /// For the message of a failure.
     told: String,
     needless_holds: usize,
+    /// No fault ends a revocation.
+    is_calm: bool,
+    /// The shard has been wiped, rolled back or restored.
+    has_lost_history: bool,
 }
 
 impl Run {
@@ -83,6 +93,8 @@ impl Run {
             backup: None,
             told,
             needless_holds: 0,
+            is_calm: false,
+            has_lost_history: false,
         }
     }
 
@@ -100,6 +112,64 @@ impl Run {
             }
         }
         self.needless_holds
+    }
+
+    /// A story under release 0.8.0, and both upgrades, the second of which a fault may interrupt.
+    /// Returns whether level 7 held the committee, and whether level 8 does.
+    fn play_from_level_6(mut self) -> [bool; 2] {
+        use Step::*;
+        self.is_calm = self.rng.random();
+        let steps = [Report, BackAlone, Revoke, Revoke, Remove, Remove, Pardon, Drill];
+        let faults = [PowerCut, Salvage, CopyDisks, RollBack];
+        let steps = [&steps[..], if self.is_calm { &[] } else { &faults }].concat();
+        for _ in 0..self.rng.random_range(1..7) {
+            let step = steps[self.rng.random_range(0..steps.len())];
+            self.take(step);
+        }
+        // Level 7 holds a committee that has rotated for any report of a key without a seat.
+        let stray = super::doubts::strangers(1)[0];
+        if self.rng.random() {
+            self.take(Drill);
+            let live = self.story.script.epoch.clone();
+            self.send(Request::Report(
+                quorate_protocol::Report::sign(&live, stray, operator(2).0).into(),
+            ));
+            self.model.has_had_reports = true;
+        }
+        let is_unlocked = self.rng.random_bool(0.4);
+        if is_unlocked {
+            self.rotate(Config { safeguards: None, ..self.story.script.epoch.config().clone() });
+        }
+        if self.is_calm {
+            self.story.order_upgrade_in_turn(LEVEL_OF_OLD_DATA);
+        } else {
+            self.story.script.world.migrate();
+            self.model.has_restarted |= self.model.has_had_reports;
+        }
+        self.story.script.world.sleep(5000);
+        let was_held = self.story.script.view(0).revocation.is_some();
+
+        self.story.order_upgrade_in_turn(7);
+        self.story.script.world.sleep(self.rng.random_range(0..400));
+        let faults = [PowerCut, Salvage, RollBack, Restore];
+        if !self.is_calm || self.rng.random_bool(0.25) {
+            let fault = faults[self.rng.random_range(0..faults.len())];
+            self.suffer(fault);
+        }
+        self.story.script.world.sleep(10_000);
+
+        let (shown, model) = (self.story.script.view(0).revocation, &self.model);
+        let must_hold = match is_unlocked {
+            true => !model.accused.is_empty() && !self.has_lost_history,
+            false => !model.held.is_empty(),
+        };
+        let may_hold = !model.held.is_empty() || model.is_lost || model.has_restarted;
+        let told = format!("{} (unlocked: {is_unlocked})", self.told);
+        assert!(shown.is_some() || !must_hold && !model.is_lost, "{told}: nothing is held");
+        assert!(shown.is_none() || may_hold, "{told}: it is held for nothing");
+        self.suffer(Salvage);
+        assert_eq!(self.story.script.view(0).revocation, shown, "{told}");
+        [was_held, shown.is_some()]
     }
 
     fn take(&mut self, step: Step) {
@@ -145,6 +215,7 @@ impl Run {
             (Step::Upgrade, _) => self.upgrade(),
             (fault, _) => self.suffer(fault),
         }
+        self.model.has_had_reports |= !self.model.reported.is_empty();
     }
 
     /// The quorum approves. The proposal then executes, is vetoed, or is ended by a fault.
@@ -156,11 +227,14 @@ impl Run {
         self.send(last.clone());
         self.model.reported.insert(key);
         self.model.held.insert(key);
-        match self.rng.random_range(0..5) {
+        self.model.accused.insert(key);
+        self.model.has_had_reports = true;
+        match self.rng.random_range(0..if self.is_calm { 2 } else { 5 }) {
             0 => {
                 self.wait_for_the_next_epoch();
                 self.model.reported.remove(&key);
                 self.model.held.remove(&key);
+                self.model.accused.remove(&key);
             }
             1 => self.send(instead(&self.story.script.epoch, &last, Choice::Veto)),
             2 => self.suffer(Step::PowerCut),
@@ -199,6 +273,8 @@ impl Run {
             }
             _ => return self.restore(),
         }
+        self.model.has_restarted |= self.model.has_had_reports;
+        self.has_lost_history |= fault != Step::PowerCut;
         self.model.is_guessed |= self.level < 8 && fault != Step::PowerCut;
         script.start(if fault == Step::PowerCut { &all } else { &shard });
         script.world.sleep(15_000);
@@ -310,4 +386,17 @@ fn level_7_gives_the_same_answers_but_for_needless_holds_after_a_loss() {
 #[test]
 fn the_upgrade_keeps_every_hold_and_adds_none() {
     seeds().for_each(|seed| _ = Run::new(seed, 7).play(true));
+}
+
+#[test]
+fn the_search_adds_the_holds_that_an_old_history_shows_and_drops_those_that_it_refutes() {
+    let seeds = 0..8 * seeds().end;
+    let held = Vec::from_iter(seeds.map(|it| Run::new(it, LEVEL_OF_OLD_DATA).play_from_level_6()));
+    let count = |wanted| held.iter().filter(|it| **it == wanted).count();
+    let (added, dropped) = (count([false, true]), count([true, false]));
+    println!(
+        "level 8 added a hold in {added} of {} stories, and dropped one in {dropped}",
+        held.len()
+    );
+    assert!(added > 0 && dropped > 0);
 }

@@ -1,12 +1,13 @@
 //! Where each committee's reports are. They form a list on disk, so memory holds only its end.
 
-use super::directory::Directory;
-use super::format::{Entry, Header, unreadable};
+use super::directory::{Directory, Place};
+use super::format::{Entry, Header, Stored, unreadable};
 use super::view::View;
 use crate::Error;
+use quorate_planted::planted;
 use quorate_protocol::ledger::{Filing, Record};
-use quorate_protocol::{Epoch, Name, ShardId};
-use quorate_store::Store;
+use quorate_protocol::{Epoch, EpochNumber, Name, ShardId, Suspect};
+use quorate_store::{Snapshot, Store};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 
@@ -90,17 +91,71 @@ impl<'a> View<'a> {
     pub fn reports(&self, live: &Epoch) -> Result<Vec<Filing>, Error> {
         let (mut index, mut all) = (self.directory.reports.newest(&live.committee()), Vec::new());
         while index > 0 {
-            let Entry { header, record: Record::Report(filing) } =
-                Entry::read(self.store, self.shard, index)?
-            else {
-                return Err(unreadable(format!("record {index} should be a report")));
-            };
+            let (filing, earlier) = read_report(self.store, self.shard, index)?;
             if filing.since < live.reports_since() {
                 break;
             }
-            all.extend((index <= self.entries()).then_some(*filing));
-            index = header.earlier.parent;
+            all.extend((index <= self.entries()).then_some(filing));
+            index = earlier;
         }
         Ok(all)
+    }
+
+    /// One committee's reports, for another thread to read. This reads nothing itself.
+    pub fn report_list(&self, committee: &Name) -> ReportList {
+        ReportList {
+            stored: self.store.snapshot(self.shard.into()),
+            shard: self.shard,
+            length: self.entries(),
+            last_generation: self.directory.last_generation(self.entries()).unwrap_or(0),
+            newest_link: self.directory.newest(committee),
+            newest_report: self.directory.reports.newest(committee),
+        }
+    }
+}
+
+/// The reports that one committee had in a [`View`]. Like any [`Snapshot`], it should not live long.
+pub struct ReportList {
+    stored: Snapshot,
+    shard: ShardId,
+    length: u64,
+    last_generation: u64,
+    /// These two may lie past the view's head.
+    newest_link: Option<Place>,
+    newest_report: u64,
+}
+
+impl ReportList {
+    /// For each key that is reported since the pardon in epoch `since`, the epoch that was live at its
+    /// first report. It gives nothing if the shard has begun a generation since one of those reports.
+    pub fn first_reports(
+        &self,
+        since: EpochNumber,
+    ) -> Result<Option<BTreeMap<Suspect, EpochNumber>>, Error> {
+        let (mut index, mut firsts) = (self.newest_report, BTreeMap::new());
+        while index > 0 {
+            let (filing, earlier) = read_report(&self.stored, self.shard, index)?;
+            if filing.since < since {
+                break;
+            }
+            if index < self.last_generation && !planted!("search-trusts-a-restart") {
+                return Ok(None);
+            }
+            firsts.extend((index <= self.length).then_some((filing.stolen, index)));
+            index = earlier;
+        }
+        let live_at = |(key, index)| {
+            let link = self.newest_link.map(|it| it.within(&self.stored, self.shard, index));
+            Ok((key, link.transpose()?.flatten().map_or(0, |it| it.number)))
+        };
+        firsts.into_iter().map(live_at).collect::<Result<_, _>>().map(Some)
+    }
+}
+
+/// The report at this index, and the index of its committee's report before.
+fn read_report(stored: &impl Stored, shard: ShardId, index: u64) -> Result<(Filing, u64), Error> {
+    match Entry::read(stored, shard, index)? {
+        Entry { header, record: Record::Report(filing) } => Ok((*filing, header.earlier.parent)),
+        _ => Err(unreadable(format!("record {index} should be a report"))),
     }
 }

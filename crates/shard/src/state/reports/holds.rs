@@ -1,10 +1,11 @@
 //! The holds that no epoch shows. Each is a [`Hold`] in the ledger, and ends when an epoch revokes or
 //! pardons its subject.
 //!
-//! A hold begins in one of three ways. A quorum approves a revocation that has to wait, which
+//! A hold begins in one of four ways. A quorum approves a revocation that has to wait, which
 //! [`unfinished`](super::unfinished) notices. A rotation takes a power from a reported key, and does not
-//! settle the report. Or [`Command::RecordHolds`](crate::state::Command::RecordHolds) takes over from the
+//! settle the report. [`Command::RecordHolds`](crate::state::Command::RecordHolds) takes over from the
 //! rules that [infer](super::inferred) holds, which run below level 8 and from a restore until proving closes.
+//! Or the search of the [old history](super::old_history) finds a revocation from before level 7.
 
 use crate::state::{Batch, ShardState, Slot};
 use quorate_planted::planted;
@@ -175,6 +176,7 @@ impl ShardState {
             let cut_short = self.saved.v7.cut_short.remove(&committee);
             self.hold(slot, cut_short.into_iter().flatten(), Cause::Earlier);
         }
+        self.forget_guesses();
         self.say_if_holds_are_recorded(true);
     }
 
@@ -203,6 +205,7 @@ impl ShardState {
             holds.standing.entry(hold.committee).or_default().add(hold, position);
         }
         self.saved.v8.holds = holds;
+        self.skip_what_needs_no_search();
     }
 }
 

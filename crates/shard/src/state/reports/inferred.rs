@@ -108,8 +108,16 @@ impl ShardState {
         }
     }
 
+    /// For keys that the [old history](super::old_history) has shown to be held for nothing.
+    pub(super) fn drop_inferred_holds(&mut self, committee: Name, needless: &BTreeSet<Suspect>) {
+        let mut keys = self.saved.v7.cut_short.remove(&committee).unwrap_or_default();
+        keys.retain(|it| !needless.contains(it));
+        self.saved.v7.cut_short.extend((!keys.is_empty()).then_some((committee, keys)));
+    }
+
     /// Adds `more`, and drops each key that is not reported.
     fn hold_while_reported(&mut self, committee: Name, more: Vec<Suspect>) {
+        self.confirm_guesses(committee, &more);
         let mut keys = self.saved.v7.cut_short.remove(&committee).unwrap_or_default();
         keys.extend(more);
         keys.retain(|it| self.docket(committee).names(it));

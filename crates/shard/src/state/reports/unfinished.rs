@@ -21,11 +21,15 @@ impl ProposalState {
         Accusers(if self.waits_to_revoke() { self.votes.approvers().count() } else { 0 })
     }
 
-    /// The old epoch's quorum is enough, since the new members may be slow to agree.
     pub(in crate::state) fn waits_to_revoke(&self) -> bool {
+        self.outcome == Outcome::Open && self.is_approved_revocation()
+    }
+
+    /// Whether it is a revocation that has to wait, and has its quorum. The old epoch's is enough, since
+    /// the new members may be slow to agree.
+    pub(super) fn is_approved_revocation(&self) -> bool {
         let tally = self.votes.tally;
-        self.outcome == Outcome::Open
-            && self.delay_ms.is_some()
+        self.delay_ms.is_some()
             && tally.old_weight >= tally.old_needed
             && self.next.is_revocation(&self.parent)
     }

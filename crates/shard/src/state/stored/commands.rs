@@ -85,4 +85,5 @@ enum Command {
     /// Since version 8.
     RecordHolds,
     RecordOutcomes,
+    Searched(Box<state::Finding>),
 }

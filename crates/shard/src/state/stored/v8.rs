@@ -14,6 +14,7 @@ pub(in crate::state) struct Added {
     pub recording: crate::state::abandoned::Recording,
     pub event_hashes: crate::state::events::EventHashes,
     pub deferred: crate::state::decision::deferred::Deferred,
+    pub unsearched: crate::state::reports::Unsearched,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {
