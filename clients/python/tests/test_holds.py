@@ -47,6 +47,7 @@ class Payer:
         for page in itertools.islice(self.feed, 50):
             assert page.gap not in ("loss", "retention")
             told += [("pay", each.payload) for each in page.certificates]
+            assert all(each.reason["remedy"] in str(each) for each in page.held)
             told += [(each.clearance, each.certificate.payload) for each in page.held]
             self.bookmarks[page.shard] = page.bookmark
             if len(told) >= count:

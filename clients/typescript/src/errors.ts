@@ -1,8 +1,7 @@
 /** The split that matters is `Refused`, which had no effect, against `Unknown`, which may have. */
 
 import type { VerifiedCertificate } from "./proofs.js";
-import type { Write } from "./wire.js";
-import type { Held as Reason } from "./wire.js";
+import type { Held as Reason, Write } from "./wire.js";
 
 /** The base of every error that this package defines. */
 export class QuorateError extends Error {
@@ -15,21 +14,15 @@ export class Invalid extends QuorateError {}
 /** An answer holds something that a member would sign, and that only a newer release knows. */
 export class Unrecognized extends Invalid {}
 
-const CAUSES = {
-  frozen: "its committee is frozen, or has yet to finish a revocation or to pardon a restore",
-  revoked: "it rests on a revoked key, or on one that left in a freeze",
-};
-
 /** An approval must not be acted on: for now if it is `frozen`, or ever if it is `revoked`. */
 export class Held extends QuorateError {
   constructor(
     readonly certificate: VerifiedCertificate,
     readonly clearance: "frozen" | "revoked",
-    /** The cause and the remedy. Only `Decision.wait` gives them. */
-    readonly reason?: Reason,
+    /** The cause and the remedy. */
+    readonly reason: Reason,
   ) {
-    const why = reason ? `${reason.why}. ${reason.remedy}` : CAUSES[clearance];
-    super(`do not act on the approval ${certificate.id}: ${why}`);
+    super(`do not act on the approval ${certificate.id}: ${reason.why}. ${reason.remedy}`);
   }
 }
 

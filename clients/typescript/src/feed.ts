@@ -76,6 +76,8 @@ type Page = Omit<FeedPage, "certificates" | "held" | "caughtUp"> & {
     epoch: number;
     roster: number | null;
     held: "frozen" | "revoked" | null;
+    /** Null unless it is held. */
+    reason: wire.Held;
   })[];
 };
 
@@ -144,12 +146,12 @@ async function* pages(
 
 function whole({ epochs, rosters, certificates, caught_up, ...notes }: Page): FeedPage {
   const page: FeedPage = { ...notes, caughtUp: caught_up, certificates: [], held: [] };
-  for (const { opened_ms, outcome, held, ...it } of certificates) {
+  for (const { opened_ms, outcome, held, reason, ...it } of certificates) {
     const proof = { ...it.proof, opened_ms, outcome, epoch: epochs[it.epoch] as wire.Epoch };
     const certificate = new VerifiedCertificate(
       portable({ proof, roster: rosters[it.roster ?? -1] }),
     );
-    if (held) page.held.push(new Held(certificate, held));
+    if (held) page.held.push(new Held(certificate, held, reason));
     else page.certificates.push(certificate);
   }
   return page;

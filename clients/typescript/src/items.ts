@@ -100,7 +100,7 @@ export class Decision extends Question {
       const ending = await persistently(options, read);
       if (!ending) continue;
       const certificate = new VerifiedCertificate(portable(ending));
-      return certificate.unlessHeld(ending.clearance, ending.held ?? undefined);
+      return certificate.unlessHeld(ending.clearance, ending.held);
     }
   }
 }

@@ -82,8 +82,8 @@ export class VerifiedCertificate extends Question {
   }
 
   /** @internal */
-  unlessHeld(clearance: wire.Clearance | null, reason?: wire.Held): this {
-    if (clearance && clearance !== "clear") throw new Held(this, clearance, reason);
+  unlessHeld(clearance: wire.Clearance | null, reason: wire.Held | null): this {
+    if (clearance && clearance !== "clear") throw new Held(this, clearance, reason as wire.Held);
     return this;
   }
 }
@@ -119,8 +119,8 @@ export function verifyCertificate(
   checkFields("the verifier's options", options, "allowDeparted");
   const departed = options.allowDeparted ? [] : cluster.retired_keys;
   const texts = { certificate: asText(certificate), chain: asText(chain), departed };
-  const { clearance, certificate: verified } = verifySaved(texts, cluster, pin);
-  return new VerifiedCertificate(verified).unlessHeld(clearance);
+  const { clearance, held, certificate: verified } = verifySaved(texts, cluster, pin);
+  return new VerifiedCertificate(verified).unlessHeld(clearance, held);
 }
 
 /** The trimming also takes off a byte order mark. */
@@ -132,6 +132,7 @@ interface Verified {
   head: wire.Epoch;
   certificate: Portable<wire.Certificate>;
   clearance: wire.Clearance | null;
+  held: wire.Held | null;
 }
 
 function verifySaved(texts: object, cluster: Cluster, pin: Pin) {

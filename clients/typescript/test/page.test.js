@@ -128,6 +128,26 @@ test("a payload stays text, and all of it is seen", async (t) => {
   await dana.see("You rejected this.");
 });
 
+test("no row of a payload ends inside an amount", async (t) => {
+  const committee = await foundOn(client);
+  const dana = await seated(t, [committee]);
+  const amount = "20000000000000000000";
+  const lines = Array.from({ length: 40 }, (_, at) => `{"${"x".repeat(at)}":"${amount}"}`);
+  const open = { payload: lines.join("\n"), reference: "w-wei" };
+  await dana.page.goto(addressOf(await committee.open(open, alice)));
+  await dana.see("w-wei");
+  const rowsOfAmount = (all, amount) =>
+    all.map((line) => {
+      const text = [...line.childNodes].find((it) => it.textContent.includes(amount));
+      const [range, at] = [line.ownerDocument.createRange(), text.textContent.indexOf(amount)];
+      range.setStart(text, at);
+      range.setEnd(text, at + amount.length);
+      return new Set([...range.getClientRects()].map((it) => it.top)).size;
+    });
+  const rows = await dana.page.locator(".payload code").evaluateAll(rowsOfAmount, amount);
+  assert.deepEqual(rows, Array(lines.length).fill(1));
+});
+
 test("nothing is signed past a warning that was not read, or without verification", async (t) => {
   const committee = await foundOn(client);
   const dana = await seated(t, [committee]);
@@ -167,6 +187,11 @@ test("a report that froze nothing is a warning on the decision that rests on its
   await dana.page.goto(addressOf(decision));
   await dana.see("RESTS ON A REPORTED KEY, since bob's key is reported as stolen by alice");
   assert.ok(await dana.control("Approve").isDisabled());
+  const removal = await committee.propose(successor(committee.epoch, { remove: ["bob"] }), alice);
+  await dana.page.goto(addressOf(removal));
+  await dana.see("HOLDS ALL APPROVALS");
+  await dana.tap("Waiting");
+  await dana.see(`A key is reported as stolen in ${committee.name}.`);
 });
 
 test("a held approval names its cause, which is no freeze while a revocation waits", async (t) => {
@@ -176,9 +201,9 @@ test("a held approval names its cause, which is no freeze while a revocation wai
   for (const edits of [{ rotation_delay_ms: 86_400_000 }, { revoke: [dana.key] }])
     await committee.enact(successor(await committee.refresh(), edits), [alice, bob, carol]);
   assert.equal((await committee.refresh()).config.frozen, false);
-  await assert.rejects(decision.wait(), /the revocation of a key is unfinished. If its proposal/);
+  await assert.rejects(decision.wait(), /neither revoked nor pardoned. A quorum has approved/);
   await dana.page.goto(addressOf(decision));
-  await dana.see("HELD, since the revocation of a key is unfinished");
+  await dana.see("HELD, since a key that may be stolen has been neither revoked nor pardoned");
   await dana.see("wait until that executes");
 });
 

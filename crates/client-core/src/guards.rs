@@ -5,6 +5,7 @@
 //! must be told.
 
 use crate::error::require;
+pub use crate::holds::warnings_of_leavers;
 use crate::leavers::Deed;
 use crate::{Committee, Error, Reader, Service, words};
 use quorate_crypto::{BulkVerifier, Claim, PublicKey};
@@ -117,13 +118,40 @@ impl<S: Service> Reader<S> {
 ///
 /// Too few reports freeze nothing, so no epoch shows them. They stop no signer that acts unattended,
 /// since one member could otherwise halt every payment.
-pub fn reports_beside(certificate: &Certificate, reports: &Reports) -> Vec<String> {
+/// `signers` are those who have opened or approved the decision so far.
+pub fn reports_beside(
+    signers: &[PublicKey],
+    reported: &[ReportedKey],
+    live: &Epoch,
+) -> Vec<String> {
     let warning = |it: &ReportedKey| {
-        let rests_on_it = Deed::all_in(certificate).any(|(_, key)| it.key.is(&key));
+        let rests_on_it = signers.iter().any(|key| it.key.is(key));
         let lead = if rests_on_it { "this decision RESTS ON A REPORTED KEY, since " } else { "" };
-        format!("{lead}{}", words::report(it, &reports.epoch))
+        format!("{lead}{}", words::report(it, live))
     };
-    reports.keys.iter().map(warning).collect()
+    reported.iter().map(warning).collect()
+}
+
+/// [`reports_beside`] a decision, by its certificate.
+pub fn reports_beside_decision(certificate: &Certificate, reports: &Reports) -> Vec<String> {
+    let signers = Vec::from_iter(Deed::all_in(certificate).map(|(_, key)| key));
+    reports_beside(&signers, &reports.keys, &reports.epoch)
+}
+
+/// The reports of theft that `next` would leave standing, as warnings for a person who is about to approve it.
+pub fn reports_beside_rotation(next: &Epoch, reports: &Reports) -> Vec<String> {
+    let (live, settlement) = (&reports.epoch, next.settlement());
+    let warning = |it: &ReportedKey| {
+        let report = words::report(it, live);
+        match live.demoted_by(next).any(|member| it.key.is(&member.key)) {
+            true => format!(
+                "{report}. This takes a power from that key and does not revoke it, which HOLDS ALL \
+                 APPROVALS of the committee until the key is revoked or pardoned"
+            ),
+            false => report,
+        }
+    };
+    reports.keys.iter().filter(|it| !settlement.covers(&it.key)).map(warning).collect()
 }
 
 /// Fails unless an opener of the epoch `captured` signed the request that an inbox shows.

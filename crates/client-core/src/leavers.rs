@@ -93,6 +93,15 @@ impl Leavers {
         }
     }
 
+    /// Each key, with the last epoch that took a power from it.
+    pub fn keys(&self) -> BTreeMap<PublicKey, EpochNumber> {
+        let mut keys = BTreeMap::new();
+        for (&(_, key), &number) in &self.0 {
+            keys.entry(key).and_modify(|it| *it = number.max(*it)).or_insert(number);
+        }
+        keys
+    }
+
     /// `Revoked` if one of an approval's `deeds` is by a key that has left so since the epoch `captured`.
     pub fn hold(
         &self,

@@ -63,10 +63,6 @@ pub fn caveat(outcome: Outcome) -> &'static str {
     }
 }
 
-/// The way out of the hold of a [restore](quorate_protocol::reply::Revocation::Lost).
-pub const AFTER_A_RESTORE: &str = "once proving is closed, revoke again each key that was stolen, \
-    and then run `quorate rotation propose NAME --pardon lost`";
-
 /// Who says that which key is stolen.
 pub fn report(reported: &ReportedKey, live: &Epoch) -> String {
     if reported.key == Suspect::LOST {
@@ -79,6 +75,12 @@ pub fn report(reported: &ReportedKey, live: &Epoch) -> String {
     let mut by = Vec::from_iter(by.into_iter().map(|key| holder(key, [live])));
     by.sort();
     let whose = suspect(&reported.key, live.config());
+    if by.is_empty() {
+        return format!(
+            "{whose} is held as stolen, since a quorum approved its revocation: {}",
+            reported.key
+        );
+    }
     format!("{whose} is reported as stolen by {}: {}", list(by), reported.key)
 }
 

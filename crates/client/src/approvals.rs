@@ -56,7 +56,7 @@ impl Owing {
 pub enum Turn {
     /// Act on it now.
     Act(Box<VerifiedCertificate>),
-    /// Do not act on it. After a thaw it comes again, unless it is revoked.
+    /// Do not act on it. After a thaw it comes again, unless it is revoked. [`Approvals::reason`] says why.
     Held(Box<VerifiedCertificate>, Clearance),
     /// Approvals may be missing here.
     Gap(GapCause),
@@ -72,6 +72,7 @@ pub struct Approvals {
     owing: Owing,
     /// A frozen approval that came with the gap which was the last turn.
     untold: Option<Turn>,
+    reason: Option<crate::Held>,
     began: Instant,
 }
 
@@ -102,6 +103,7 @@ impl Client {
             payer,
             owing,
             untold: None,
+            reason: None,
             began,
         })
     }
@@ -111,6 +113,11 @@ impl Approvals {
     /// It lies after the last turn.
     pub fn position(&self) -> &Owing {
         &self.owing
+    }
+
+    /// The cause and the remedy of the hold, if the last turn was [`Turn::Held`].
+    pub fn reason(&self) -> Option<&crate::Held> {
+        self.reason.as_ref()
     }
 
     /// After a failure it can be called again, and dropping the future loses nothing.
@@ -147,10 +154,12 @@ impl Approvals {
 
     /// A page has one approval at most. It comes again after a gap, which may have taken a freeze.
     fn turn_of(&mut self, mut page: Page) -> Option<Turn> {
-        let (approval, clearance) = match page.certificates.pop() {
+        let (approval, reason) = match page.certificates.pop() {
             Some(clear) => (Some(clear), None),
             None => page.held.pop().unzip(),
         };
+        let clearance = reason.as_ref().map(|it| it.cause.clearance());
+        self.reason = reason;
         if let Some(cause) = page.notes.gap {
             match approval {
                 Some(frozen) if clearance == Some(Clearance::Frozen) => {

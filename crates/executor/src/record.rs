@@ -1,7 +1,8 @@
 //! What an executor stores: small records, each under a key of its own.
 
-use quorate_client_core::words;
+use quorate_client_core::Held;
 use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::reply::Revocation;
 use quorate_protocol::stream::{Bookmark, Outcomes, Selection};
 use quorate_protocol::{EpochNumber, Generation, Id, Millis, Name, Reference, ShardId};
 use serde::{Deserialize, Serialize};
@@ -382,17 +383,27 @@ impl fmt::Display for Key {
     }
 }
 
+impl Obstacle {
+    /// The cause and the remedy, if it is a hold of all that committee's approvals.
+    pub fn held(&self, committee: impl fmt::Display) -> Option<Held> {
+        match *self {
+            Self::Frozen(epoch) => Held::of_read(committee, Some(epoch), None),
+            Self::Revoking => Held::of_read(committee, None, Some(Revocation::Unfinished)),
+            Self::Restored => Held::of_read(committee, None, Some(Revocation::Lost)),
+            Self::Unpinned | Self::Failing(_) | Self::Slow => None,
+        }
+    }
+}
+
 impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Unpinned => f.write_str(
                 "not pinned; to act for one, run `quorate committee show NAME --genesis HASH`",
             ),
-            Self::Frozen(epoch) => write!(f, "frozen in epoch {epoch}"),
-            Self::Revoking => f.write_str(
-                "waiting to revoke a key; if no such proposal is open, revoke or pardon each reported key",
-            ),
-            Self::Restored => write!(f, "restored from a backup; {}", words::AFTER_A_RESTORE),
+            Self::Frozen(_) | Self::Revoking | Self::Restored => {
+                self.held("NAME").map_or(Ok(()), |it| it.fmt(f))
+            }
             Self::Failing(why) => f.write_str(why),
             Self::Slow => f.write_str("the program has taken over a second"),
         }

@@ -1,11 +1,11 @@
 //! Epochs, changes, payloads and times, in words.
 
 use crate::terminal::{indent, table};
-use quorate_client::{now_ms, visible, words};
+use quorate_client::{Held, now_ms, visible, words};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Cast, DecisionView, LockView, Outcome, ProposalView, Tally};
 use quorate_protocol::{
-    Choice, ClauseCount, Clearance, Epoch, JointTally, Millis, Payload, Succession, Suspect, Terms,
+    Choice, ClauseCount, Epoch, JointTally, Millis, Payload, Succession, Suspect, Terms,
 };
 use unicode_width::UnicodeWidthChar;
 
@@ -114,19 +114,9 @@ pub fn tally(tally: &Tally) -> String {
     let Tally { epoch, outcome, approvals, rejections, threshold, clearance } = tally;
     let against = if *rejections > 0 { format!(", {rejections} against") } else { String::new() };
     let count = format!("{approvals} of {threshold} approvals{against}, under epoch {epoch}");
-    let held = clearance.and_then(hold).map(|why| format!("; but HELD, since {why}"));
+    let held =
+        clearance.and_then(Held::of_clearance).map(|it| format!("; but HELD, since {}", it.why));
     format!("{outcome}: {count}{}{}", caveat(*outcome), held.unwrap_or_default())
-}
-
-/// Why an approval must not be acted on, if it must not.
-pub fn hold(clearance: Clearance) -> Option<&'static str> {
-    match clearance {
-        Clearance::Clear => None,
-        Clearance::Frozen => Some(
-            "the committee is frozen, or has yet to finish a revocation or to pardon `lost` after a restore",
-        ),
-        Clearance::Revoked => Some("it rests on a revoked key or on one that left in a freeze"),
-    }
 }
 
 pub fn joint_tally(tally: &JointTally) -> String {

@@ -100,7 +100,10 @@ pub fn code(done: &Done) -> u8 {
 pub fn print(session: &Session, done: &Done) -> Result<()> {
     session.print(&json(done), || text(done))?;
     let summary = match code(done) {
-        0 => return not_held(done.clearance().filter(|it| *it == Clearance::Revoked)),
+        0 => {
+            let for_good = done.clearance().filter(|it| *it == Clearance::Revoked);
+            return not_held(for_good.and_then(quorate_client::Held::of_clearance).as_ref());
+        }
         _ if done.outcome() == Some(Outcome::Interrupted) => "its outcome is `interrupted`",
         exit::UNKNOWN => "part of this took effect, and the rest may have",
         _ => "only part of this took effect",

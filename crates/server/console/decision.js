@@ -17,6 +17,7 @@ import {
   table,
 } from "./dom.js";
 import { count, number, time } from "./format.js";
+import { holdOf } from "./holds.js";
 import { interruption, itemLink, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
 import { membersSince, nameCell, roll, who, wholeKey } from "./members.js";
 import { isReordered, textOf, visible } from "./payload.js";
@@ -40,7 +41,8 @@ async function signersOf(committee, view, live) {
   /** @type {Signer} */
   const author = members.find(({ name }) => name === opener) ?? { name: opener, key: "" };
   const voters = members.filter((member) => hasVoteOn(captured.config, view, member));
-  return { author, voters, clauses: clauseMeters(captured.config, view) };
+  const held = await holdOf(committee, view, live, author.key);
+  return { author, voters, held, clauses: clauseMeters(captured.config, view) };
 }
 
 /**
@@ -70,54 +72,24 @@ function warnings({ tally, votes }, { author, voters }, live) {
   ].filter((warning) => typeof warning === "string");
 }
 
-/** The cause and the remedy for each `revocation` that a committee's read can show. */
-const REVOCATIONS = new Map([
-  [
-    "unfinished",
-    "the revocation of a key is unfinished. If its proposal is still open, wait until that executes. Otherwise revoke or pardon each reported key",
-  ],
-  [
-    "lost",
-    "a restore or a loss of data may have undone a revocation. Once proving is closed, revoke again each key that was stolen, and then pardon `lost`",
-  ],
-]);
+/** @typedef {Awaited<ReturnType<typeof holdOf>>} Hold */
 
 /**
- * What holds all of a committee's approvals, in the order of the client core's `Held`.
- * @param {LiveEpoch} live
- */
-function committeeHold({ revocation = "", frozen }) {
-  const known = REVOCATIONS.get(revocation);
-  if (known) return known + (frozen ? ". The committee is also frozen, so it must thaw too" : "");
-  return frozen
-    ? "the committee is frozen. Revoke each key that was stolen, and then thaw it"
-    : "the service holds it, and has not yet said why";
-}
-
-/** @type {(view: DecisionView) => boolean} The service judges that, and only "clear" will do. */
-const isHeld = ({ tally }) => tally.outcome === "approved" && tally.clearance !== "clear";
-
-/**
- * Why an approval must not be acted on, if it must not.
  * @param {DecisionView} view
- * @param {LiveEpoch} live
+ * @param {Hold} held
  */
-function hold(view, live) {
-  if (!isHeld(view)) return null;
-  const { clearance } = view.tally;
-  const holds = new Map([
-    ["frozen", committeeHold(live)],
-    ["revoked", "it rests on a revoked key. This hold never ends"],
-  ]);
-  const why = clearance
-    ? (holds.get(clearance) ?? ["its clearance is ", unknownBadge(JSON.stringify(clearance))])
-    : "the service did not say that it is clear";
-  return notice("bad", div("", el("strong", {}, "Do not act on this approval: "), why, "."));
+function holdNotice({ tally: { clearance } }, held) {
+  if (!held) return null;
+  const unrecognized = clearance
+    ? ["its clearance is ", unknownBadge(JSON.stringify(clearance)), "."]
+    : "the service did not say that it is clear.";
+  const why = held === "unrecognized" ? unrecognized : held.join(". ");
+  return notice("bad", div("", el("strong", {}, "Do not act on this approval: "), why));
 }
 
-/** @type {(view: DecisionView) => HTMLElement} */
-const verdict = (view) =>
-  isHeld(view) ? badge("bad", "approved, but HELD") : outcomeBadge(view.tally.outcome, "open");
+/** @type {(view: DecisionView, held: Hold) => HTMLElement} */
+const verdict = (view, held) =>
+  held ? badge("bad", "approved, but HELD") : outcomeBadge(view.tally.outcome, "open");
 
 /** @type {(view: DecisionView) => Content} */
 const referenceOf = ({ reference }) =>
@@ -159,12 +131,12 @@ export async function decisionRow(committee, view, live, { isAway = false } = {}
     div(
       "row",
       itemLink(committee.name, "Decision", id, isAway),
-      verdict(view),
+      verdict(view, signers.held),
       badge("plain", `${tally.epoch < live.epoch ? "captured " : ""}epoch ${number(tally.epoch)}`),
       view.rule !== undefined && badge("plain", `rule ${view.rule}`),
       meter("Approvals", tally.approvals, tally.threshold),
     ),
-    hold(view, live),
+    holdNotice(view, signers.held),
     payload,
     referenceOf(view),
     isOpen && signers.clauses,
@@ -236,8 +208,8 @@ export async function wholeDecision(committee, view, live, { query }) {
     }));
   const epoch = link(committeeAddress(name, "epochs", tally.epoch), `Epoch ${tally.epoch}`);
   return [
-    titleWithin(name, "decision", verdict(view)),
-    hold(view, live),
+    titleWithin(name, "decision", verdict(view, signers.held)),
+    holdNotice(view, signers.held),
     interruption(tally.outcome),
     cautions.length > 0 && notice("warn", `Take care: ${cautions.join("; ")}.`),
     card("Payload", referenceOf(view), payload),

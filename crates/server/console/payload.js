@@ -38,6 +38,16 @@ export function textOf(hex) {
 }
 
 /**
+ * A row that ended inside an amount would show a smaller one. A browser breaks a word only in a row that
+ * has no other place for a break, so this offers one before each word that has a digit.
+ * @type {(text: string) => Content}
+ */
+const unbroken = (text) =>
+  text
+    .split(/([\p{N}\w.,']+)/u)
+    .map((part, at) => (at % 2 && /\p{N}/u.test(part) ? [el("wbr", {}), part] : part));
+
+/**
  * The text, with a marked escape in place of each character that would not be seen.
  * @param {string} text
  */
@@ -47,10 +57,10 @@ export function visible(text) {
   let shown = 0;
   for (const { 0: hidden, index } of text.matchAll(NEEDS_ESCAPE)) {
     const escape = `\\u{${(hidden.codePointAt(0) ?? 0).toString(16)}}`;
-    parts.push(text.slice(shown, index), el("mark", {}, escape));
+    parts.push(unbroken(text.slice(shown, index)), el("mark", {}, escape));
     shown = index + hidden.length;
   }
-  return [parts, text.slice(shown)];
+  return [parts, unbroken(text.slice(shown))];
 }
 
 /**

@@ -49,24 +49,17 @@ class StillOpen(QuorateError, TimeoutError):
 class Held(QuorateError):
     """An approval must not be acted on: its `clearance` is `frozen` or `revoked`.
 
-    `reason` has the `cause`, `why` and `remedy` of the hold. Only `Decision.wait` gives it.
+    `reason` has the `cause`, `why` and `remedy` of the hold.
     """
 
-    def __init__(
-        self, certificate: Certificate, clearance: str, reason: dict[str, Any] | None = None
-    ) -> None:
+    def __init__(self, certificate: Certificate, clearance: str, reason: dict[str, Any]) -> None:
         super().__init__(certificate, clearance, reason)
         self.reason = reason
         self.certificate = certificate
         self.clearance = clearance
 
     def __str__(self) -> str:
-        if self.reason:
-            why = f"{self.reason['why']}. {self.reason['remedy']}"
-        elif self.clearance == "frozen":
-            why = "its committee is frozen, or has yet to finish a revocation or pardon a restore"
-        else:
-            why = "it rests on a revoked key, or on one that left in a freeze"
+        why = f"{self.reason['why']}. {self.reason['remedy']}"
         return f"do not act on the approval {self.certificate.id}: {why}"
 
 

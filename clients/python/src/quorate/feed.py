@@ -86,6 +86,7 @@ class _Lean(Struct):
     epoch: int
     roster: int | None
     held: str | None
+    reason: dict[str, Any] | None
 
 
 class _Page(Struct):
@@ -113,7 +114,7 @@ class _Page(Struct):
                 *head, *signed, voted_ms=proof.voted_ms, roster=roster, held_as=proof.clearance
             )
             if it.held:
-                held.append(Held(certificate, it.held))
+                held.append(Held(certificate, it.held, it.reason or {}))
             else:
                 clear.append(certificate)
         lacking = self.unrecognized, tuple(held), self.unpinned, self.withheld, self.contradicted

@@ -149,7 +149,7 @@ class Decision(_Item[Open, Tally]):
             ending = self.committee._poll("ending", _Ending, item=self._sought(next(waits_ms)))
         certificate = replace(ending.proof, roster=ending.roster or UNSET)
         if ending.clearance in ("frozen", "revoked"):
-            raise Held(certificate, ending.clearance, ending.held)
+            raise Held(certificate, ending.clearance, ending.held or {})
         return certificate
 
 

@@ -69,12 +69,13 @@ class Certificate(Signable, frozen=True):
 
         One epoch does not show who left in a freeze, or a later hold, so pay only after `wait`.
         """
-        return self._clearance(live, None)
+        return self._judge(live, None)[0]
 
-    def _clearance(self, live: Epoch, leavers: str | None) -> Clearance | None:
+    def _judge(self, live: Epoch, leavers: str | None) -> tuple[Clearance | None, dict[str, Any]]:
+        """The clearance, and the reason for it if that is a hold."""
         given: dict[str, Any] = {"certificate": self._bare(), "held_as": self.held_as or None}
-        found = call("clearance", object, live=live, leavers=leavers, **given)
-        return cast(Clearance | None, found)
+        found, reason = call("clearance", list, live=live, leavers=leavers, **given)
+        return cast(Clearance | None, found), reason or {}
 
     @property
     def id(self) -> str:

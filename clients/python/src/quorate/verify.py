@@ -102,6 +102,8 @@ def verify_certificate(
     activated = chain.hash_at(certificate.epoch.number)
     departed = None if allow_departed else trust.departed
     call("verify_certificate", str, trust=trust, activated=activated, departed=departed, **proof)
-    clearance = None if allow_held else certificate._clearance(chain.head, chain.leavers)
+    if allow_held:
+        return
+    clearance, reason = certificate._judge(chain.head, chain.leavers)
     if clearance in ("frozen", "revoked"):
-        raise Held(certificate, clearance)
+        raise Held(certificate, clearance, reason)

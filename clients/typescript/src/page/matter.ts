@@ -18,6 +18,7 @@ import {
 type Of<Subject> = Extract<wire.Review, { subject: Subject }>;
 
 const ESCAPE = /(\\u\{[\da-f]+\}|\\.)/;
+const WORD = /([\p{N}\w.,']+)/u;
 const RIGHT_TO_LEFT =
   /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u;
 
@@ -28,9 +29,18 @@ const MARKS: Record<string, [verb: string, tone: string]> = {
   "=": ["", ""],
 };
 
+/**
+ * A row that ended inside an amount would show a smaller one. A browser breaks a word only in a row
+ * that has no other place for a break, so this offers one before each word that has a digit.
+ */
+function unbroken(text: string): Content {
+  const offered = (word: string) => (/\p{N}/u.test(word) ? [el("wbr", {}), word] : word);
+  return text.split(WORD).map((part, at) => (at % 2 ? offered(part) : part));
+}
+
 export function payloadCard({ lines, is_text }: Of<"decision">, { payload }: Decision): Content {
   const marked = (line: string) =>
-    code(line.split(ESCAPE).map((part, at) => (at % 2 ? el("mark", {}, part) : part)));
+    code(line.split(ESCAPE).map((part, at) => (at % 2 ? el("mark", {}, part) : unbroken(part))));
   const block = (className: string) => el("div", { className }, lines.map(marked));
   return card(
     `What you sign: ${count(payload.length, "byte")}${is_text ? "" : ", in hex"}`,

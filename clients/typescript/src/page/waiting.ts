@@ -1,7 +1,7 @@
 import { newNonce } from "../bytes.js";
 import { Refused } from "../errors.js";
 import { Inbox } from "../inbox.js";
-import type { Client, Decision, Rotation } from "../index.js";
+import type { Client, Decision, Rotation, wire } from "../index.js";
 import { persistently, sleep } from "../waiting.js";
 import { LATE_AFTER_MS, count, el, fill, heading, notice, para, small, time } from "./dom.js";
 import type { MemberVisit } from "./visit.js";
@@ -114,6 +114,20 @@ async function whyUnread(client: Client, names: string[], signal: AbortSignal): 
   return "";
 }
 
+/** A report that has frozen nothing is in no stream, so each committee is asked in turn. */
+async function reportedAmong(client: Client, names: string[], signal: AbortSignal) {
+  const reported: string[] = [];
+  for (const name of names) {
+    const read = () =>
+      client.session.transport.get<wire.Reports>(`/committees/${name}/reports`, { signal });
+    // The list tells of an outage or a refusal, and each item's review reads the reports again.
+    const reports = await read().catch(() => undefined);
+    signal.throwIfAborted();
+    if (reports?.keys.length) reported.push(name);
+  }
+  return reported.join(", ");
+}
+
 export async function waitingView({ client, pins, signer, signal, show }: MemberVisit) {
   const [status, rows] = [el("div", { role: "status" }), el("div", {})];
   show(heading("Waiting for you"), status, rows);
@@ -121,6 +135,7 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
   let [isLate, why, timer, drawn] = [false, "", 0, ""];
   /** Why the token cannot read some pinned committee, once that is known. */
   let unread: string | undefined;
+  let reported = "";
 
   function draw() {
     // The old list stays while a new one is on its way.
@@ -134,7 +149,7 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
     const isKnown = lastWhole && (all.length > 0 || unread !== undefined);
     const found = all.length > 0 ? `${count(all.length, "item")}.` : none;
     const listed = shown.map((it) => [it.id, alarmOf(it)]);
-    const basis = [isLate, why, !isKnown, found, tooNew, strangers, unread, listed];
+    const basis = [isLate, why, !isKnown, found, tooNew, strangers, unread, reported, listed];
     // What has not changed must stay under the finger, and not be read aloud again.
     if (drawn === JSON.stringify(basis)) return;
     drawn = JSON.stringify(basis);
@@ -158,6 +173,7 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
           "Your access token cannot read every pinned committee, so more may wait for you than is shown. Ask for a token that can.",
           small(unread),
         ),
+      reported && notice("bad", `A key is reported as stolen in ${reported}.`),
       tooNew > 0 &&
         notice("bad", `Only a newer release of this page can show ${count(tooNew, "more item")}.`),
     );
@@ -187,6 +203,8 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
   async function checkToken() {
     for (;;) {
       unread = await whyUnread(client, Object.keys(pins), signal);
+      draw();
+      reported = await reportedAmong(client, Object.keys(pins), signal);
       draw();
       await sleep(RECHECK_TOKEN_EVERY_MS, signal);
     }

@@ -8,10 +8,13 @@
 
 use super::checked::{CheckedPage, Entry, Notes, approval};
 use super::{FeedOptions, LOOK_EVERY_MS, Place, Wait, Word};
-use crate::{Committee, Committees, Error, Live, Permits, Reader, Service, VerifiedCertificate};
+use crate::{
+    Committee, Committees, Error, Held, Live, Permits, Reader, Service, VerifiedCertificate,
+};
 use quorate_planted::planted;
 use quorate_protocol::attestation::MAX_ATTESTED;
 use quorate_protocol::reply::GapCause;
+use quorate_protocol::reply::Revocation;
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
 use quorate_protocol::{Clearance, Epoch, Failure, Millis, Name, Refusal, ShardId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -34,11 +37,31 @@ pub struct Page {
     /// Check each one's outcome. An approval here may be acted on now.
     pub certificates: Vec<VerifiedCertificate>,
     /// Approvals that must not be acted on. One that is frozen comes again after the thaw.
-    pub held: Vec<(VerifiedCertificate, Clearance)>,
+    pub held: Vec<(VerifiedCertificate, Held)>,
     /// Whether it reaches the shard's newest outcome.
     pub is_caught_up: bool,
     /// What it lacks.
     pub notes: Notes,
+}
+
+/// What one read of a committee has shown.
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    wait: Option<Wait>,
+    revocation: Option<Revocation>,
+}
+
+/// An approval with the reason for its `clearance`, unless that is clear. Another task may have moved the
+/// pin since the clearance was judged.
+fn explained(
+    approval: VerifiedCertificate,
+    clearance: Clearance,
+    committee: &Committee,
+    revocation: Option<Revocation>,
+) -> Option<(VerifiedCertificate, Held)> {
+    let known =
+        committee.held(&approval, revocation).filter(|it| it.cause.clearance() == clearance);
+    Some((approval, known.or_else(|| Held::of_clearance(clearance))?))
 }
 
 /// Hands over each committee's approvals in order. One that is frozen or silent keeps no other waiting.
@@ -145,7 +168,7 @@ impl Payer {
     async fn read_for_page(
         &mut self,
         reader: &Reader<impl Service>,
-    ) -> Result<(usize, BTreeMap<Name, Option<Wait>>), Error> {
+    ) -> Result<(usize, BTreeMap<Name, Reading>), Error> {
         let (rest, service, mut permits) = (&self.in_hand[0], &reader.service, Permits::default());
         let (shard, bookmark, length) = (rest.shard, rest.bookmark, rest.left.len());
         let approvals =
@@ -175,7 +198,7 @@ impl Payer {
                     let read = self.refresh(reader, committee, attested, shard, bookmark).await;
                     self.silent.extend(matches!(read, Err(Error::Failure(_))).then_some(name));
                     match read {
-                        Ok(wait) => _ = waits.insert(name, wait),
+                        Ok(reading) => _ = waits.insert(name, reading),
                         Err(why) => self.set_aside(shard, name, self.committees.set_aside(why)?),
                     }
                 }
@@ -197,7 +220,7 @@ impl Payer {
         let (shard, bookmark) = (rest.shard, rest.bookmark);
         self.pass(shard, rest.notes.gap)?;
         let (count, waits) = self.read_for_page(reader).await?;
-        let has_lost = waits.values().any(|it| *it == Some(Wait::Feed));
+        let has_lost = waits.values().any(|it| it.wait == Some(Wait::Feed));
 
         let rest = &mut self.in_hand[0];
         let mut page = Page { shard, notes: std::mem::take(&mut rest.notes), ..Page::default() };
@@ -215,7 +238,8 @@ impl Payer {
                 }
                 continue;
             };
-            let is_held = waits.get(&name) == Some(&Some(Wait::Thaw));
+            let Reading { wait, revocation } = waits.get(&name).copied().unwrap_or_default();
+            let is_held = wait == Some(Wait::Thaw);
             let clearance = committee.clearance(&certificate, is_held);
             let certificate = certificate.marked(clearance);
             place.bookmark = bookmark;
@@ -224,12 +248,12 @@ impl Payer {
                 Some(Clearance::Clear) if waits.contains_key(&name) => {
                     page.certificates.push(certificate)
                 }
-                Some(Clearance::Revoked) => page.held.push((certificate, Clearance::Revoked)),
+                Some(Clearance::Revoked) => {
+                    page.held.extend(explained(certificate, Clearance::Revoked, &committee, None))
+                }
                 Some(clearance) => {
                     place.owed.entry(name).or_default().push_back(id);
-                    page.held.extend(
-                        (clearance == Clearance::Frozen).then_some((certificate, clearance)),
-                    );
+                    page.held.extend(explained(certificate, clearance, &committee, revocation));
                 }
             }
         }
@@ -270,7 +294,7 @@ impl Payer {
                 let mut permits = Permits::default();
                 let wait = loop {
                     let permit = permits.next(&reader.service).await?;
-                    let wait = self.refresh(reader, &committee, None, shard, bookmark).await?;
+                    let wait = self.refresh(reader, &committee, None, shard, bookmark).await?.wait;
                     if permit.left_ms(reader.service.now()) > 0 {
                         break wait;
                     }
@@ -280,7 +304,12 @@ impl Payer {
                 match clearance {
                     // The feed's next page tells of the loss, which must come first.
                     _ if wait == Some(Wait::Feed) => return Ok(None),
-                    Some(Clearance::Revoked) => page.held.push((certificate, Clearance::Revoked)),
+                    Some(Clearance::Revoked) => page.held.extend(explained(
+                        certificate,
+                        Clearance::Revoked,
+                        &committee,
+                        None,
+                    )),
                     Some(Clearance::Clear) => page.certificates.push(certificate),
                     _ => return Ok(None),
                 }
@@ -341,20 +370,21 @@ impl Payer {
         attested: Option<(Arc<Epoch>, Live)>,
         shard: ShardId,
         after: Bookmark,
-    ) -> Result<Option<Wait>, Error> {
+    ) -> Result<Reading, Error> {
         let (known, live) = match attested {
             Some(read) => read,
             None => (committee.head(), reader.attest_one(committee.name()).await?.0),
         };
         reader.check_live(committee, &known, &live).await?;
+        let revocation = live.revocation;
         let wait = Word::of(&committee.head(), live)?.wait(Some(&after));
         if wait != Some(Wait::Feed) {
-            return Ok(wait);
+            return Ok(Reading { wait, revocation });
         }
         let (selection, after) = (self.selection.clone(), Some(after));
         let query = FeedQuery { shard, selection, after, ..FeedQuery::default() };
         let loss = reader.service.gap(query).await?.filter(|it| *it == GapCause::Loss);
-        self.pass(shard, loss).map(|()| loss.and(wait))
+        self.pass(shard, loss).map(|()| Reading { wait: loss.and(wait), revocation })
     }
 
     fn pass(&self, shard: ShardId, gap: Option<GapCause>) -> Result<(), Error> {

@@ -3,12 +3,12 @@
 //! Each keeps its own queue, one in a line of text and one in a database. Just before either starts an
 //! approval, new or held since a freeze, it reads the committee and asks [`Word::wait`].
 
-use crate::Live;
+use crate::{Held, Live};
 use quorate_crypto::Hash;
 use quorate_planted::planted;
 use quorate_protocol::reply::Revocation;
 use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{Epoch, EpochNumber, Failure, Generation, GenerationId, Millis};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Generation, GenerationId, Millis, Name};
 
 /// How often a committee that is owed is asked whether it has thawed.
 pub const LOOK_EVERY_MS: Millis = 1000;
@@ -58,6 +58,13 @@ impl Word {
     /// Whether every approval must [wait for a thaw](Wait::Thaw).
     pub fn holds_all(&self) -> bool {
         self.is_frozen || self.is_revoking
+    }
+
+    /// The cause and the remedy, if it [holds all](Self::holds_all) the approvals of that committee.
+    pub fn held(&self, committee: Name) -> Option<Held> {
+        let revocation = if self.is_restored { Revocation::Lost } else { Revocation::Unfinished };
+        let frozen_in = self.is_frozen.then_some(self.number);
+        Held::of_read(committee, frozen_in, self.is_revoking.then_some(revocation))
     }
 
     /// Nothing, if an approval that rests on no revoked key may start now. `feed` is how far the payer

@@ -71,6 +71,8 @@ struct Lean {
     roster: Option<usize>,
     /// If it is present, the approval must not be acted on.
     held: Option<Clearance>,
+    /// The cause and the remedy of that.
+    reason: Option<crate::Held>,
 }
 
 impl Feed {
@@ -154,8 +156,8 @@ impl Feed {
         }
         let Some(page) = payer.poll_page(reader, now_ms).await? else { return Ok(None) };
         let (mut epochs, mut rosters, mut certificates) = (Vec::new(), Vec::new(), Vec::new());
-        let held = page.held.into_iter().map(|(it, clearance)| (it, Some(clearance)));
-        for (it, held) in page.certificates.into_iter().map(|it| (it, None)).chain(held) {
+        let held = page.held.into_iter().map(|(it, reason)| (it, Some(reason)));
+        for (it, reason) in page.certificates.into_iter().map(|it| (it, None)).chain(held) {
             let Certificate {
                 voted_ms,
                 open,
@@ -172,8 +174,9 @@ impl Feed {
             let (epoch, roster) =
                 (place_in(&mut epochs, epoch), history.map(|it| place_in(&mut rosters, it)));
             let proof = Proof { open, approvals, rejections, withdrawal, receipt, voted_ms };
+            let held = reason.as_ref().map(|it| it.cause.clearance());
             let proof = Marked::new(proof, held);
-            certificates.push(Lean { proof, opened_ms, outcome, epoch, roster, held });
+            certificates.push(Lean { proof, opened_ms, outcome, epoch, roster, held, reason });
         }
         let (shard, caught_up, notes) = (page.shard, page.is_caught_up, page.notes);
         let bookmark = payer.places()[&shard].to_string();

@@ -3,7 +3,7 @@
 use super::items::Sought;
 use super::task::Host;
 use crate::error::invalid;
-use crate::guards::{Hindsight, reports_beside};
+use crate::guards::{Hindsight, reports_beside_decision, reports_beside_rotation};
 use crate::{Committee, Error, Held, Reader, visible, words};
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
@@ -88,7 +88,9 @@ impl Reader<Host> {
             let certificate = self.certificate(of, item.id).await?;
             // A revocation ends the reports of its key, so they are read before the live epoch.
             let reported = match certificate.outcome {
-                Outcome::Open => reports_beside(&certificate, &self.standing_reports(of).await?),
+                Outcome::Open => {
+                    reports_beside_decision(&certificate, &self.standing_reports(of).await?)
+                }
                 _ => Vec::new(),
             };
             let revocation = self.live(of).await?.revocation;
@@ -100,7 +102,16 @@ impl Reader<Host> {
         } else {
             let seen = self.rotation(of, item).await?;
             let parent = self.epoch(of, seen.proposal.body.next.number() - 1).await?;
-            of_proposal(seen, &parent, voter)
+            let next = seen.proposal.body.next.clone();
+            // A veto of one that waits must not wait for a further read.
+            let is_undecided = seen.outcome == Outcome::Open && !seen.is_waiting();
+            let mut review = of_proposal(seen, &parent, voter);
+            if is_undecided {
+                review
+                    .warnings
+                    .extend(reports_beside_rotation(&next, &self.standing_reports(of).await?));
+            }
+            review
         };
         let is_veto = |choice: &Choice| *choice == Choice::Veto;
         for cast in review.votes.iter().filter(|it| it.key == *voter) {

@@ -4,7 +4,7 @@ use super::calls::{Genesis, extended, verify_chain};
 use super::{VERIFIER, parse, without_place};
 use crate::error::{invalid, require};
 use crate::leavers::Leavers;
-use crate::{Error, VerifiedCertificate};
+use crate::{Error, Held, VerifiedCertificate};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Trust};
@@ -59,8 +59,9 @@ pub(super) fn verify(
         VerifiedCertificate::check_all(vec![(certificate, activated)], &trust, &VERIFIER)?;
     let leavers = Leavers::since(trusted, &chain.links);
     let clearance = leavers.judge(&checked[0], clearance(&checked[0], head, held_as)?);
+    let held = clearance.and_then(|it| Held::explaining(it, &checked[0], head, &leavers));
     let certificate = Portable { certificate: &checked[0], roster, clearance: held_as };
-    Ok(json!({"head": head, "certificate": certificate, "clearance": clearance}))
+    Ok(json!({"head": head, "certificate": certificate, "clearance": clearance, "held": held}))
 }
 
 /// The graver of what `live` says of an approval, and of what it was saved with.

@@ -3,6 +3,7 @@
 use super::context::{Context, Counter, Intake};
 use super::{Answer, Effect, PATIENCE, Probes, Proofs, Proven, Rules, Trouble, Word};
 use crate::record::{Approval, Backlog, Hold, Key, Obstacle, Record, ReferenceHash};
+use quorate_client_core::Held;
 use quorate_client_core::feed::{LOOK_EVERY_MS, Wait};
 use quorate_planted::planted;
 use quorate_protocol::reply::GapCause;
@@ -351,7 +352,7 @@ impl Lane {
         let Step::Proving(numbers) = &mut self.step else { unreachable!("it asked for proofs") };
         let (numbers, committee) = (mem::take(numbers), self.committee);
         let proofs = match proofs {
-            Ok((word, _)) if word.holds_all() => return self.meet(obstacle_in(word), cx),
+            Ok((word, _)) if word.holds_all() => return self.hold_all(word, cx),
             Ok((word, proofs)) => {
                 self.judge = Some(word);
                 proofs
@@ -475,7 +476,7 @@ impl Lane {
 
     fn act_on(&mut self, word: Word, cx: &mut Context) {
         match word.wait(cx.ledger.bookmarks().get(&self.shard(cx))) {
-            Some(Wait::Thaw) => return self.meet(obstacle_in(word), cx),
+            Some(Wait::Thaw) => return self.hold_all(word, cx),
             Some(Wait::Feed) => return self.wait_for_reader(cx),
             None => {}
         }
@@ -621,12 +622,18 @@ impl Lane {
         self.rest(Obstacle::Failing(why), pause, cx);
     }
 
+    /// For a word that holds every approval.
+    fn hold_all(&mut self, word: Word, cx: &mut Context) {
+        let obstacle = obstacle_in(word);
+        let is_news = self.obstacle() != Some(&obstacle) || !self.tries_again(cx);
+        if is_news && let Some(Held { why, remedy, .. }) = word.held(self.committee) {
+            cx.note(format!("HELD: every approval of {}, since {why}. {remedy}", self.committee));
+        }
+        self.meet(obstacle, cx);
+    }
+
     /// For an obstacle that ends by itself, as far as the executor is concerned.
     fn meet(&mut self, obstacle: Obstacle, cx: &mut Context) {
-        let is_news = self.obstacle() != Some(&obstacle) || !self.tries_again(cx);
-        if is_news && obstacle != Obstacle::Unpinned {
-            cx.note(format!("HELD: every approval of {}, which is {obstacle}", self.committee));
-        }
         let alike = cx.alike(&Some(obstacle.clone())).map_or(0, |count| *count);
         let pause = LOOK_EVERY_MS * (1 + alike / LOOKS_PER_SECOND) as Millis;
         self.rest(obstacle, self.tries_again(cx).then_some(pause), cx);
@@ -740,13 +747,13 @@ impl Lane {
     }
 }
 
-/// For a word that holds every approval.
+/// For a word that holds every approval. A freeze comes last, since no thaw passes before the others end.
 fn obstacle_in(word: Word) -> Obstacle {
-    if word.is_frozen {
-        Obstacle::Frozen(word.number)
-    } else if word.is_restored {
+    if word.is_restored {
         Obstacle::Restored
-    } else {
+    } else if word.is_revoking {
         Obstacle::Revoking
+    } else {
+        Obstacle::Frozen(word.number)
     }
 }

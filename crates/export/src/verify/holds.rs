@@ -3,13 +3,13 @@
 //! A later file may bring a later epoch, so each approval is kept, in brief, until all are read.
 
 use anyhow::Result;
+use quorate_client::Held as Reason;
 use quorate_client::leavers::{Deed, Leavers};
 use quorate_crypto::Hash;
 use quorate_pins::Pins;
 use quorate_protocol::proof::{Certificate, ProofError};
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{Outcome, Revocation};
 use quorate_protocol::{Clearance, Epoch, Id, Jury, Link, Name, RuleNumber, Seat};
-use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
@@ -30,20 +30,27 @@ struct Approval {
 }
 
 /// The approvals that must not be paid, each with the reason.
-#[derive(Serialize)]
-pub struct Held(pub BTreeMap<Id, Clearance>);
+#[derive(Default)]
+pub struct Held {
+    /// All of them.
+    pub clearances: BTreeMap<Id, Clearance>,
+    /// The cause and the remedy for the first of them. An export can hold millions.
+    pub reasons: BTreeMap<Id, Reason>,
+}
+
+const MOST_REASONS: usize = 100;
 
 /// What is known of a committee's present.
 pub struct Standing {
     live: Arc<Epoch>,
     leavers: Leavers,
-    is_revoking: bool,
+    revocation: Option<Revocation>,
 }
 
 impl Standing {
     /// `live` is the last of `links`, or a later epoch.
-    pub fn of(links: &[Arc<Link>], live: Arc<Epoch>, is_revoking: bool) -> Self {
-        Self { live, leavers: Leavers::of(links), is_revoking }
+    pub fn of(links: &[Arc<Link>], live: Arc<Epoch>, revocation: Option<Revocation>) -> Self {
+        Self { live, leavers: Leavers::of(links), revocation }
     }
 }
 
@@ -70,9 +77,9 @@ impl Holds {
 
     /// Returns the approvals that are held, and those that may be, since no certificate says who voted.
     pub fn judge(&self, standings: &BTreeMap<Name, Standing>) -> Result<(Held, BTreeSet<Id>)> {
-        let (mut held, mut unvouched) = (BTreeMap::new(), BTreeSet::new());
+        let (mut held, mut unvouched) = (Held::default(), BTreeSet::new());
         for (captured, approvals) in self.approvals.values() {
-            let Standing { live, leavers, is_revoking } = &standings[&captured.committee()];
+            let Standing { live, leavers, revocation } = &standings[&captured.committee()];
             let key = |seat: &Seat| captured.members()[usize::from(*seat)].key;
             for Approval { id, opener, rule, approvers, names_voters, stated } in approvals {
                 let jury = Jury::new(captured, *rule, *opener);
@@ -84,26 +91,44 @@ impl Holds {
                 unvouched.extend(found.is_none().then_some(*id));
                 let deeds = approvers.iter().map(|it| (Deed::Approved, *it));
                 let deeds = deeds.chain([(Deed::Opened, key(opener))]);
-                let found = found.max(leavers.hold(captured.number(), deeds));
                 let gravest = found
+                    .max(leavers.hold(captured.number(), deeds.clone()))
                     .max(*stated)
-                    .max(is_revoking.then_some(Clearance::Frozen))
-                    .filter(|it| *it != Clearance::Clear);
-                held.extend(gravest.map(|it| (*id, it)));
+                    .max(revocation.map(|_| Clearance::Frozen));
+                let Some(gravest) = gravest.filter(|it| *it != Clearance::Clear) else { continue };
+                held.add(*id, gravest, || match gravest {
+                    Clearance::Revoked => {
+                        let (deeds, found) = (Vec::from_iter(deeds), found.unwrap_or(gravest));
+                        Some(Reason::of_deeds(captured, &deeds, found, live, leavers))
+                    }
+                    _ => Reason::of_committee(live, *revocation).or(Reason::of_clearance(gravest)),
+                });
             }
         }
         for it in self.approvals.values().flat_map(|(_, all)| all) {
-            if it.names_voters || held.contains_key(&it.id) {
+            if it.names_voters || held.clearances.contains_key(&it.id) {
                 unvouched.remove(&it.id);
             }
         }
-        Ok((Held(held), unvouched))
+        Ok((held, unvouched))
     }
 }
 
 impl Held {
+    fn add(&mut self, id: Id, clearance: Clearance, reason: impl FnOnce() -> Option<Reason>) {
+        self.clearances.insert(id, clearance);
+        let is_among_the_first = self.reasons.len() < MOST_REASONS
+            || self.reasons.last_key_value().is_some_and(|(last, _)| id <= *last);
+        if is_among_the_first {
+            self.reasons.extend(reason().map(|it| (id, it)));
+        }
+        if self.reasons.len() > MOST_REASONS {
+            self.reasons.pop_last();
+        }
+    }
+
     /// Nothing, if none is held.
     pub fn gravest(&self) -> Option<Clearance> {
-        self.0.values().copied().max()
+        self.clearances.values().copied().max()
     }
 }

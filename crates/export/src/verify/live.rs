@@ -38,9 +38,10 @@ impl Verified {
                     if links.get(known.number() as usize - 1).is_none_or(|it| it.epoch() != known) {
                         return Err(contradiction(last, known));
                     }
-                    let is_revoking = Revocation::holds(live.revocation)?;
+                    // It fails if the node cannot tell.
+                    Revocation::holds(live.revocation)?;
                     standings
-                        .insert(live.committee, Standing::of(links, last.clone(), is_revoking));
+                        .insert(live.committee, Standing::of(links, last.clone(), live.revocation));
                 }
                 (self.held, self.unvouched) = self.holds.judge(&standings)?;
                 judged_by = lives;

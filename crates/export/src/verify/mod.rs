@@ -123,7 +123,7 @@ impl Verified {
         }
         let standing = |it: &Findings| {
             let newest = holds::newest(pins, it.last())?;
-            Ok((it.committee, Standing::of(&it.chain.links, newest, false)))
+            Ok((it.committee, Standing::of(&it.chain.links, newest, None)))
         };
         let standings = committees.values().map(standing).collect::<Result<_>>()?;
         let (held, unvouched) = holds.judge(&standings)?;
@@ -136,7 +136,7 @@ impl Verified {
             |it: &'a Findings| Ok((it.committee, (&it.chain, holds::newest(pins, it.last())?)));
         let committees = self.committees.values().map(known).collect::<Result<_>>()?;
         let outcomes = self.seen.iter().map(|(id, (_, outcome))| (*id, *outcome)).collect();
-        Ok(Report { committees, outcomes, held: &self.held.0, unvouched: &self.unvouched })
+        Ok(Report { committees, outcomes, held: &self.held.clearances, unvouched: &self.unvouched })
     }
 }
 

@@ -5,10 +5,11 @@ use crate::describe::{self, short};
 use crate::session::Session;
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use quorate_client::guards::reports_beside;
+use quorate_client::guards::{reports_beside, reports_beside_decision, warnings_of_leavers};
+use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Outcome, ProposalView};
-use quorate_protocol::{Epoch, Failure, Name, Proposals, Refusal, Reports};
+use quorate_protocol::{Epoch, Failure, Name, Proposals, Refusal, ReportedKey, Reports};
 use quorate_session::IN_FLIGHT;
 use quorate_session::error::all_reached;
 use serde_json::json;
@@ -108,17 +109,52 @@ pub async fn reports_of(session: &Session, live: &Epoch) -> Result<(Option<Repor
     })
 }
 
-/// The warnings that standing reports add to the review of a decision, if it is open.
-pub async fn beside_decision(session: &Session, certificate: &Certificate) -> Result<String> {
-    if certificate.outcome != Outcome::Open {
-        return Ok(String::new());
-    }
+/// A committee's standing reports, and the warnings that `words` makes of them. If they cannot be read soon,
+/// the one warning says so.
+pub async fn warnings_of_reports(
+    session: &Session,
+    committee: Name,
+    words: impl FnOnce(&Reports) -> Vec<String>,
+) -> Result<(Vec<ReportedKey>, Vec<String>)> {
     let client = session.client()?.with_deadline(PATIENCE_BESIDE_AN_EPOCH);
-    let warnings = match client.reports(certificate.epoch.committee()).await {
-        Ok(reports) => reports_beside(certificate, &reports),
-        Err(why) => vec![format!("{NOT_KNOWN}: {why}")],
-    };
-    Ok(warnings.iter().map(|it| format!("WARNING: {it}\n")).collect())
+    Ok(match client.reports(committee).await {
+        Ok(reports) => (reports.keys.clone(), words(&reports)),
+        Err(why) => (Vec::new(), vec![format!("{NOT_KNOWN}: {why}")]),
+    })
+}
+
+/// One line for each.
+pub fn as_warnings(all: impl IntoIterator<Item = String>) -> String {
+    all.into_iter().map(|it| format!("WARNING: {it}\n")).collect()
+}
+
+/// The reports that stand beside a decision, if it is open, and what they add to its review.
+pub async fn beside_decision(
+    session: &Session,
+    certificate: &Certificate,
+) -> Result<(Vec<ReportedKey>, String)> {
+    if certificate.outcome != Outcome::Open {
+        return Ok(Default::default());
+    }
+    let words = |it: &Reports| reports_beside_decision(certificate, it);
+    let (keys, warnings) =
+        warnings_of_reports(session, certificate.epoch.committee(), words).await?;
+    Ok((keys, as_warnings(warnings)))
+}
+
+/// What standing reports add to the review of an open that its opener also approves.
+pub async fn beside_own_open(session: &Session, committee: Name) -> Result<String> {
+    let own = Vec::from_iter(session.signers()?.iter().map(|it| it.public_key()));
+    let words = |it: &Reports| reports_beside(&own, &it.keys, &it.epoch);
+    Ok(as_warnings(warnings_of_reports(session, committee, words).await?.1))
+}
+
+/// One sentence for each key that left the committee in a freeze and is not revoked. It reads the whole chain.
+pub async fn of_leavers(session: &Session, live: &Epoch) -> Result<BTreeMap<PublicKey, String>> {
+    if live.number() == 1 {
+        return Ok(BTreeMap::new());
+    }
+    Ok(warnings_of_leavers(&session.client()?.chain(live.committee(), None).await?.links))
 }
 
 fn describe(view: &ProposalView, live: Option<&Epoch>) -> String {

@@ -9,6 +9,7 @@ use crate::signing::Offline;
 use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
 use quorate_client::guards::Hindsight;
+use quorate_client::leavers::{Deed, Leavers};
 use quorate_client::{Held, VerifiedCertificate};
 use quorate_crypto::PublicKey;
 use quorate_daemons::lines::with_hindsight;
@@ -124,6 +125,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             let keep = |page: Items| decisions.extend(page.decisions.into_iter().filter(wanted));
             let gaps = list.pages(session, keep).await?;
             decisions.sort_by_key(|view| view.opened_ms);
+            hold_for_leavers(session, list.committee, &mut decisions).await?;
             if session.options.json {
                 terminal::print_json(&Listed { decisions: &decisions, gaps: &gaps })?;
                 return none_missing(&gaps);
@@ -148,6 +150,34 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     }
 }
 
+/// The service's clearance does not know who left in a freeze, so this adds what the chain shows of that.
+async fn hold_for_leavers(
+    session: &Session,
+    committee: Name,
+    decisions: &mut [DecisionView],
+) -> Result<()> {
+    let approved = || decisions.iter().filter(|it| it.tally.clearance.is_some());
+    let Some(oldest) = approved().map(|it| it.tally.epoch).min() else { return Ok(()) };
+    if session.client()?.committee(committee).await?.epoch.number() <= oldest {
+        return Ok(());
+    }
+    let first = session.epoch(committee, oldest).await?;
+    let links = session.client()?.chain(committee, Some(&first)).await?.links;
+    let later = links.iter().map(|it| it.epoch()).filter(|it| it.number() > oldest);
+    let epochs = Vec::from_iter([&first].into_iter().chain(later));
+    let mut leavers = Leavers::default();
+    epochs.windows(2).for_each(|step| leavers.note(step[0], step[1]));
+    for view in decisions.iter_mut().filter(|it| it.tally.clearance.is_some()) {
+        let captured = epochs.get((view.tally.epoch - oldest) as usize);
+        let opener = captured.and_then(|it| quorate_session::lingering::opener(view, it));
+        let approvals = view.votes.iter().filter(|it| it.choice == Choice::Approve);
+        let deeds = approvals.map(|it| (Deed::Approved, it.key));
+        let deeds = deeds.chain(opener.map(|it| (Deed::Opened, it.key)));
+        view.tally.clearance = view.tally.clearance.max(leavers.hold(view.tally.epoch, deeds));
+    }
+    Ok(())
+}
+
 async fn wait(session: &Session, wait: Wait) -> Result<()> {
     let committee = wait.target.committee;
     session.require_choice(committee)?;
@@ -158,12 +188,12 @@ async fn wait(session: &Session, wait: Wait) -> Result<()> {
     let certificate = session.decision(committee, id).await?;
     let mut verdict = session.verdict_for_paying(&certificate).await?;
     session.print(&to_json(&certificate, &verdict), || judged(&certificate, &verdict))?;
-    succeeded(certificate.outcome).and(not_held(verdict.clearance))?;
+    succeeded(certificate.outcome).and(not_held(verdict.held.as_ref()))?;
     // The exit code is the act, and the output may have waited for its reader.
     if !verdict.permit.is_good() {
         verdict = session.verdict_for_paying(&certificate).await?;
     }
-    not_held(verdict.clearance)
+    not_held(verdict.held.as_ref())
 }
 
 fn to_json(certificate: &Certificate, verdict: &Verdict) -> serde_json::Value {
@@ -184,7 +214,7 @@ async fn print(session: &Session, certificate: &VerifiedCertificate) -> Result<(
     let hindsight = Hindsight::of(certificate, verdict.live.clone());
     let reported = match session.options.json {
         true => String::new(),
-        false => alarms::beside_decision(session, certificate).await?,
+        false => alarms::beside_decision(session, certificate).await?.1,
     };
     session.print(&to_json(certificate, &verdict), || {
         show_under(judged(certificate, &verdict), certificate, &hindsight) + &reported
@@ -226,17 +256,24 @@ async fn open(session: &Session, args: Open) -> Result<()> {
     let Open { committee, reference, no_reference, rule, life: life_ms, .. } = args;
     let new = NewDecision { committee, payload, reference, no_reference, rule, life_ms };
     let item = session.draft_open(new, args.offline.signing()).await?;
-    print_done(session, session.start(item, "", args.approve, &args.offline).await?)
+    let reported = match args.approve {
+        true => alarms::beside_own_open(session, committee).await?,
+        false => String::new(),
+    };
+    print_done(session, session.start(item, &reported, args.approve, &args.offline).await?)
 }
 
 async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
     let certificate = fetch(session, &ballot.target).await?;
     // A rejection may race a thief, so it waits for no further read.
-    let reported = match choice {
+    let (reports, reported) = match choice {
         Choice::Approve => alarms::beside_decision(session, &certificate).await?,
-        _ => String::new(),
+        _ => Default::default(),
     };
-    let item = session.draft_vote(certificate, choice, ballot.offline.signing()).await?;
+    let mut item = session.draft_vote(certificate, choice, ballot.offline.signing()).await?;
+    if ballot.offline.out.is_some() {
+        item.reported = reports;
+    }
     print_done(session, session.ask_and_send_one(item, &reported, &ballot.offline).await?)
 }
 
@@ -299,7 +336,7 @@ fn table(
         let name = |key: &PublicKey| past_holder(key, captured, live);
         [
             short(view.id),
-            match view.tally.clearance.and_then(describe::hold) {
+            match view.tally.clearance.filter(|it| *it != Clearance::Clear) {
                 Some(_) => format!("{} (HELD)", view.tally.outcome),
                 None => view.tally.outcome.to_string(),
             },

@@ -7,7 +7,7 @@ use crate::terminal;
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use quorate_client::Client;
-use quorate_client::guards::Hindsight;
+use quorate_client::guards::{Hindsight, reports_beside_decision};
 use quorate_protocol::Failure;
 use quorate_protocol::reply::{DecisionView, ProposalView};
 use quorate_session::IN_FLIGHT;
@@ -54,16 +54,19 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     all_reached(&inbox.unreachable)
 }
 
-/// Why to think twice about it. That takes its certificate only if the committee has rotated.
+/// Why to think twice about it. That takes its certificate only if the committee has rotated or has reports.
 async fn doubts(client: &Client, view: &DecisionView) -> Vec<String> {
     let read = async {
-        let live = client.committee(view.committee).await?.epoch;
-        if live.number() == view.tally.epoch {
+        let reports = client.reports(view.committee).await?;
+        let live = reports.epoch.clone();
+        if live.number() == view.tally.epoch && reports.keys.is_empty() {
             return Ok(Vec::new());
         }
         let certificate = client.certificate(view.committee, view.id).await?;
         let hindsight = Hindsight::of(&certificate, live);
-        Ok::<_, Failure>(hindsight.doubts(&certificate.epoch, &certificate.open.body.opener))
+        let mut doubts = hindsight.doubts(&certificate.epoch, &certificate.open.body.opener);
+        doubts.extend(reports_beside_decision(&certificate, &reports));
+        Ok::<_, Failure>(doubts)
     };
     read.await.unwrap_or_else(|why| vec![format!("its keys could not be checked: {why}")])
 }

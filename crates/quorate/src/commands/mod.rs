@@ -24,8 +24,9 @@ use crate::session::Session;
 use crate::signing::Offline;
 use crate::{describe, edits, results, terminal};
 use anyhow::Result;
+use quorate_client::Held;
 use quorate_protocol::reply::{Gap, Items};
-use quorate_protocol::{Clearance, Id, Name, Subject, Topic};
+use quorate_protocol::{Id, Name, Subject, Topic};
 use quorate_session::signing::Done;
 use quorate_session::verified::IdPrefix;
 use std::ops::ControlFlow;
@@ -131,9 +132,9 @@ fn print_done(session: &Session, done: Option<Done>) -> Result<()> {
 }
 
 /// Follows a printed result, on whose exit code a script may pay.
-pub fn not_held(clearance: Option<Clearance>) -> Result<()> {
-    let Some(why) = clearance.and_then(describe::hold) else { return Ok(()) };
-    let summary = format!("do not act on this approval: {why}");
+pub fn not_held(held: Option<&Held>) -> Result<()> {
+    let Some(Held { why, remedy, .. }) = held else { return Ok(()) };
+    let summary = format!("do not act on this approval: {why}. {remedy}");
     Err(Partly { code: crate::exit::HELD, summary }.into())
 }
 

@@ -1,5 +1,6 @@
 //! `quorate sign` and `quorate submit`: the two halves of signing by file.
 
+use super::alarms::as_warnings;
 use super::plan;
 use crate::describe::{holder, list};
 use crate::exit::usage;
@@ -7,6 +8,7 @@ use crate::session::Session;
 use crate::signing::review_by;
 use crate::{results, terminal};
 use anyhow::Result;
+use quorate_client::guards::reports_beside;
 use quorate_protocol::Name;
 use quorate_session::signing::{Act, Batch, Contents, PinWarning, Signable, SigningFile};
 use serde_json::json;
@@ -52,6 +54,11 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
 
     let known = file.known_epochs().iter().map(Option::as_deref);
     let mut shown = review_by(file.items().iter().zip(known.clone()));
+    for item in file.items() {
+        if let Act::VoteOnDecision { open, .. } = &item.act {
+            shown += &as_warnings(reports_beside(&[open.body.opener], &item.reported, &item.epoch));
+        }
+    }
     let binds_no_epoch =
         |it: &Act| matches!(it, Act::Report { .. } | Act::Open { rule: Some(_), .. });
     let mut named = file.items().iter().zip(known.clone()).filter(|(_, known)| known.is_some());

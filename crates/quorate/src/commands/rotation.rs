@@ -1,6 +1,6 @@
 //! `quorate rotation`.
 
-use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, print_done};
+use super::{Ballot, List, Target, Wait, alarms, missing_from_list, none_missing, print_done};
 use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::edits::{self, Edits};
 use crate::exit::usage;
@@ -9,6 +9,7 @@ use crate::signing::Offline;
 use crate::{results, terminal};
 use anyhow::Result;
 use quorate_client::guards::may_open;
+use quorate_client::guards::reports_beside_rotation;
 use quorate_client::retirement::has_voted;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Gap, Outcome, ProposalView};
@@ -223,6 +224,7 @@ async fn veto_all(session: &Session, committee: Name, offline: &Offline) -> Resu
     results.map_or(Ok(()), |results| results::print_all(session, results))
 }
 
+/// What a rotation does, or fails to do, about reported and held keys.
 pub async fn thaw_warnings(session: &Session, live: &Epoch, next: &Epoch) -> Result<String> {
     let warning = |it| {
         format!(
@@ -231,7 +233,18 @@ pub async fn thaw_warnings(session: &Session, live: &Epoch, next: &Epoch) -> Res
         )
     };
     let dropped = session.dropped_reports(live, next).await?;
-    Ok(dropped.iter().map(warning).collect())
+    let mut text = String::from_iter(dropped.iter().map(warning));
+    if live.demoted_by(next).any(|it| !next.has_revoked(&it.key)) {
+        let words = |it: &_| reports_beside_rotation(next, it);
+        let (_, warnings) = alarms::warnings_of_reports(session, live.committee(), words).await?;
+        text += &alarms::as_warnings(warnings);
+    }
+    let pardoned = || next.pardoned().into_iter().flatten().filter_map(Suspect::key);
+    if pardoned().next().is_some() {
+        let mut leavers = alarms::of_leavers(session, live).await?;
+        text += &alarms::as_warnings(pardoned().filter_map(|key| leavers.remove(key)));
+    }
+    Ok(text)
 }
 
 /// A decision is judged by the epoch that it captured, so a key that leaves keeps its part in those now open.

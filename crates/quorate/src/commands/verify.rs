@@ -6,6 +6,7 @@ use crate::describe::{self, count, fields, short};
 use crate::session::Session;
 use crate::{files, terminal, timeline};
 use anyhow::Result;
+use quorate_client::Held as Reason;
 use quorate_client::Permit;
 use quorate_client::completeness::Completeness;
 use quorate_client::guards::Hindsight;
@@ -14,7 +15,7 @@ use quorate_export::timeline::{Signers, When};
 use quorate_export::verify::{Findings, Held, Verified};
 use quorate_export::{AllowedGaps, dates};
 use quorate_protocol::proof::ProofError;
-use quorate_protocol::{Clearance, Id, Link, Name};
+use quorate_protocol::{Id, Link, Name};
 use quorate_session::error::{Stop, succeeded};
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -76,12 +77,19 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     if !args.approved {
         return doubt.map_or(Ok(()), |why| Err(Stop::Undecided(why).into()));
     }
-    verified.not_approved.map_or(Ok(()), succeeded).and(not_held(verified.held.gravest()))?;
+    verified.not_approved.map_or(Ok(()), succeeded).and(none_held(&verified.held))?;
     // The exit code is the act, and the output may have waited for its reader.
     if !permit.is_some_and(Permit::is_good) {
         verified.ask_nodes(&session.pins, session.client()?).await?;
     }
-    not_held(verified.held.gravest())
+    none_held(&verified.held)
+}
+
+/// It fails with the reason of an approval whose clearance is the gravest.
+fn none_held(held: &Held) -> Result<()> {
+    let Some(gravest) = held.gravest() else { return Ok(()) };
+    let known = held.reasons.values().find(|it| it.cause.clearance() == gravest).cloned();
+    not_held(known.or_else(|| Reason::of_clearance(gravest)).as_ref())
 }
 
 fn doubt_of_completeness(verified: &Verified) -> Option<String> {
@@ -104,7 +112,8 @@ fn print(session: &Session, verified: &Verified) -> Result<()> {
         "committees": committees.values().collect::<Vec<_>>(),
         "decision": only.map(quorate_daemons::lines::to_json),
         "unproven": unproven,
-        "held": held,
+        "held": held.clearances,
+        "reasons": held.reasons,
         "unvouched": unvouched,
     });
     session.print(&json, || {
@@ -251,12 +260,13 @@ fn describe_at(findings: &Findings, signers: &Signers) -> String {
 }
 
 fn describe_held(held: &Held) -> String {
-    let line = |(id, clearance): (&Id, &Clearance)| {
-        Some(format!("HELD: {}, since {}.\n", short(*id), describe::hold(*clearance)?))
+    let line = |(id, Reason { why, remedy, .. }): (&Id, &Reason)| {
+        format!("HELD: {}, since {why}. {remedy}\n", short(*id))
     };
-    let mut text: String = held.0.iter().take(MOST_NAMED).filter_map(line).collect();
-    if held.0.len() > MOST_NAMED {
-        text += &format!("HELD: {} in all; --json lists them.\n", count(held.0.len(), "approval"));
+    let mut text: String = held.reasons.iter().take(MOST_NAMED).map(line).collect();
+    let all = held.clearances.len();
+    if all > MOST_NAMED {
+        text += &format!("HELD: {} in all; --json lists them.\n", count(all, "approval"));
     }
     text
 }

@@ -528,12 +528,28 @@ void test("an open page holds an approval while a revocation waits, and says why
   await assert.rejects(propose("alice carol dana", "revoking", "--revoke", "bob.pub"), /only part/);
   const revocation = await as("alice", "rotation", "alarms", "revoking");
   await item("Rent").filter({ hasText: "HELD" }).waitFor();
-  assert.match(await textOf(item("Rent")), /the revocation of a key is unfinished/);
+  assert.match(await textOf(item("Rent")), /neither revoked nor pardoned. A quorum has approved/);
   assert.doesNotMatch(await textOf(item("Rent")), /frozen/);
 
   await visit(`committees/revoking/decisions/${id}`);
   await banner.getByText("revoking: reported as stolen: bob's key").waitFor();
   await as("alice carol dana erin", "rotation", "veto", "revoking", revocation);
+});
+
+void test("an approval is held if one of its keys left in a freeze, as only an old chain shows", async () => {
+  await found("leaving");
+  const id = await as("alice", "decision", "open", "leaving", "Rent", "--reference", "Rent");
+  await as("alice carol dana", "decision", "approve", "leaving", id);
+  await propose("alice bob carol", "leaving", "--remove", "dana");
+  const route = `committees/leaving/decisions/${id}`;
+  await visit(route);
+  assert.doesNotMatch(await textOf(main), /HELD/);
+  await visit("");
+  /** @param {{links: Link[]}} chain */
+  const freezeTheFirst = ({ links }) => {
+    for (const link of links) if ("genesis" in link) link.genesis.epoch.config.frozen = true;
+  };
+  assert.match(await visitAltered(route, /\/chain/, freezeTheFirst), /HELD.*left in a freeze/);
 });
 
 void test("rules, their clauses' counts and their changes are shown", async () => {

@@ -36,6 +36,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("format.js", SCRIPT),
     asset!("found.js", SCRIPT),
     asset!("history.js", SCRIPT),
+    asset!("holds.js", SCRIPT),
     asset!("inbox.js", SCRIPT),
     asset!("items.js", SCRIPT),
     asset!("keys.js", SCRIPT),

@@ -50,6 +50,9 @@ pub struct Signable {
     /// The stolen key against which it is, in a revocation's file that has no report to say so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub against: Option<PublicKey>,
+    /// For an approval of a decision in a file: the reports of theft that stood when it was drafted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reported: Vec<quorate_protocol::ReportedKey>,
 }
 
 /// What a signature does.
@@ -98,6 +101,7 @@ impl Signable {
             approved_ms: None,
             whole: false,
             against: None,
+            reported: Vec::new(),
         }
     }
 

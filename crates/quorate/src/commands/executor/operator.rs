@@ -85,7 +85,8 @@ fn status(session: &Session, path: &Path) -> Result<()> {
             Some(Obstacle::Frozen(_) | Obstacle::Revoking | Obstacle::Restored) => "frozen",
             Some(Obstacle::Failing(_)) => "failing",
         };
-        let why = it.backlog.obstacle.as_ref().map(Obstacle::to_string).unwrap_or_default();
+        let words = |it: &Obstacle| it.held(committee).map_or(it.to_string(), |it| it.to_string());
+        let why = it.backlog.obstacle.as_ref().map(words).unwrap_or_default();
         let mut add = |id: Option<Id>, kind: &str, why: &str| {
             rows.push([
                 committee.to_string(),

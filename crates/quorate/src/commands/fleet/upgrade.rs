@@ -1,6 +1,7 @@
 //! `quorate fleet finish-upgrade`, and what the status says of a rolling upgrade.
 
 use super::{How, give};
+use crate::commands::alarms::of_leavers;
 use crate::describe::numbered;
 use crate::session::Session;
 use anyhow::Result;
@@ -72,12 +73,26 @@ async fn warning_of_holds(session: &Session) -> Result<String> {
         names(&|it| it.revocation == Some(Revocation::Unknown)),
         "these may be held already, but their shards did not answer",
     );
+    let read = |epoch: &&Arc<Epoch>| {
+        let epoch = Arc::clone(epoch);
+        async move { of_leavers(session, &epoch).await.map(|it| !it.is_empty()) }
+    };
+    let leavers = session.each(Task::CheckingCommittees, &epochs, read).await;
+    let with_leavers = epochs.iter().zip(&leavers).filter(|(_, it)| matches!(it, Ok(true)));
+    text += &line(
+        with_leavers.map(|(epoch, _)| epoch.committee()).collect(),
+        "in each of these a key left in a freeze and was not revoked. This release's payers hold the \
+         approvals that rest on it, and `committee history` names it",
+    );
     text += &format!(
-        "This review covers the {} that your credential may read. `quorate rotation unfinished` \
-         finds revocations from before level 7, for which nothing may be held.\n",
+        "This review covers the {} that your credential may read. Each shard will also search its \
+         history for revocations from before level 7 that never executed, and hold their committees. \
+         `quorate rotation unfinished` lists those now.\n",
         count(epochs.len(), "committee")
     );
     if let Some(why) = views.iter().find_map(|it| it.as_ref().err()) {
+        text += &unchecked(why);
+    } else if let Some(why) = leavers.iter().find_map(|it| it.as_ref().err()) {
         text += &unchecked(why);
     } else if !found.unreachable.is_empty() {
         text += &unchecked(&format!("no answer from {}", numbered("shard", &found.unreachable)));

@@ -5,6 +5,8 @@ use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_client::{Client, ClusterFile, HoldCause, Turn};
 use quorate_protocol::Clearance;
 
+const UNSETTLED: &str = "a key that may be stolen has been neither revoked nor pardoned";
+
 impl Desk {
     /// Has a guardian approve the revocation of Carol's key. Returns that recovery.
     fn begin_recovery(&self) -> String {
@@ -34,15 +36,24 @@ impl Desk {
             let live = client.reader().live(&pin).await?;
             let held = pin.held(&certificate, live.revocation);
             assert_eq!(held.as_ref().map(|it| it.cause), cause);
-            if let Some(it) = held {
+            if let Some(it) = &held {
                 let answer = format!("HELD, since {}. {}", it.why, it.remedy);
                 self.exits(HELD, &format!("quorate decision wait treasury {id}"), &answer);
+                self.ok(&format!("quorate decision certificate treasury {id} --out {id}.json"));
+                self.ok("quorate committee history treasury --out chain.json");
+                let verify = format!("quorate verify --approved chain.json {id}.json");
+                self.exits(HELD, &verify, &format!("since {}. {}", it.why, it.remedy));
+                self.ok(&format!("rm chain.json {id}.json"));
+                self.exits(0, "quorate decision list treasury --all", "approved (HELD)");
             }
             let mut feed =
                 client.approvals_of([pin], Default::default(), Default::default()).await?;
             match feed.next().await? {
                 Turn::Act(_) => Ok(Clearance::Clear),
-                Turn::Held(_, clearance) => Ok(clearance),
+                Turn::Held(_, clearance) => {
+                    assert_eq!(feed.reason(), held.as_ref());
+                    Ok(clearance)
+                }
                 Turn::Gap(cause) => anyhow::bail!("{cause:?}"),
             }
         };
@@ -55,8 +66,8 @@ fn a_thief_is_not_paid_while_the_recovery_that_revokes_his_keys_waits() {
     let desk = treasury(ONE_NODE);
     let recovery = desk.begin_recovery();
     let id = desk.approve("treasury", "loot", "carol bob");
-    assert_eq!(desk.execute(HELD, "", "waiting to revoke a key"), NOTHING);
-    desk.expect_hold(&id, Some(HoldCause::UnfinishedRevocation));
+    assert_eq!(desk.execute(HELD, "", UNSETTLED), NOTHING);
+    desk.expect_hold(&id, Some(HoldCause::UnsettledKey));
     desk.exits(0, "quorate decision list treasury --all", "HELD");
 
     desk.json(&format!("quorate rotation veto treasury {recovery} -k carol.key -k bob.key"));
@@ -117,7 +128,7 @@ fn a_thief_is_not_paid_once_the_guardians_have_approved_it_and_the_new_members_h
     desk.rotate("--guardian dana.pub -k dana.key");
     desk.json("quorate rotation propose treasury --revoke carol.pub --approve -k dana.key");
     desk.approve("treasury", "loot", "carol bob");
-    assert_eq!(desk.execute(HELD, "", "waiting to revoke a key"), NOTHING);
+    assert_eq!(desk.execute(HELD, "", UNSETTLED), NOTHING);
 }
 
 #[test]
@@ -127,9 +138,9 @@ fn nor_after_a_restart_has_cancelled_it() {
     let id = desk.approve("treasury", "loot", "carol bob");
     desk.approve("treasury", "rent", "alice bob");
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
-    assert_eq!(desk.execute(HELD, "", "waiting to revoke a key"), NOTHING);
+    assert_eq!(desk.execute(HELD, "", UNSETTLED), NOTHING);
     desk.exits(HELD, &format!("quorate decision wait treasury {id}"), "revocation");
-    desk.exits(0, "quorate committee show treasury", "the revocation of a key is unfinished");
+    desk.exits(0, "quorate committee show treasury", UNSETTLED);
 
     desk.rotate("--revoke carol.pub");
     assert_eq!(desk.execute(HELD, "", "revoked"), ["rent"]);
@@ -167,7 +178,14 @@ fn so_it_does_in_a_committee_that_has_revoked_another_key_and_after_the_upgrade(
     desk.rotate("--freeze -k carol.key");
     desk.remove_in_a_freeze("carol", "net");
     desk.rotate("--unfreeze");
-    desk.json("quorate fleet finish-upgrade -k net/fleet/operator.key");
+    let named = "the key of carol left in a freeze in epoch 5 and was not revoked";
+    for command in ["show", "history"] {
+        desk.exits(0, &format!("quorate committee {command} treasury"), named);
+    }
+    let finish = "quorate fleet finish-upgrade -k net/fleet/operator.key -y";
+    desk.exits(0, finish, "`committee history` names it: treasury\n");
+    let pardon = "quorate rotation propose treasury --pardon carol.pub --approve -y";
+    desk.exits(0, &format!("{pardon} -k alice.key -k bob.key"), "No pardon changes that");
     desk.expect_hold(&id, Some(HoldCause::LeftInFreeze));
     assert_eq!(desk.execute(HELD, "", "retired in an incident"), NOTHING);
 }
@@ -181,4 +199,38 @@ fn a_verifier_of_files_holds_while_a_revocation_waits() {
     desk.json("quorate committee history treasury --out chain.json");
     let (code, said) = desk.run("quorate verify --approved chain.json loot.json");
     assert_eq!(code, HELD, "{said}");
+}
+
+#[test]
+fn the_removal_of_a_reported_key_is_reviewed_as_a_hold_and_is_not_called_a_revocation() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.approve("treasury", "rent", "alice bob");
+    desk.ok("quorate key revoke carol.pub --freeze --out reports.json -p bob");
+    desk.exits(10, "quorate sign reports.json -p bob -y && quorate submit reports.json", "");
+    let remove = "quorate rotation propose treasury --remove carol --approve -y";
+    desk.exits(0, &format!("{remove} -k alice.key -k bob.key"), "HOLDS ALL APPROVALS");
+    let cause = "it was reported and has then lost its seat";
+    desk.exits(0, "quorate committee show treasury", cause);
+    assert_eq!(desk.execute(HELD, "", cause), NOTHING);
+    desk.exits(0, "quorate executor status --state state.json", "quorate committee show treasury");
+    desk.expect_hold(&id, Some(HoldCause::UnsettledKey));
+}
+
+#[test]
+fn a_committee_is_shown_as_held_while_the_witnesses_cannot_tell() {
+    let desk = treasury("--nodes 3 --replicas 1 --shards 1");
+    desk.rotate("--rotation-delay 30d");
+    // A read from the witnesses gives up past 64 holds.
+    desk.ok("for n in $(seq 70); do quorate key generate old$n.key || exit; done");
+    let keys = String::from_iter((1..=70).map(|it| format!(" --revoke old{it}.pub")));
+    let propose = "quorate rotation propose treasury --approve -y -k alice.key -k bob.key";
+    desk.exits(10, &format!("{propose}{keys}"), "is approved, and waits");
+    desk.exits(0, "quorate committee show treasury", UNSETTLED);
+    let replica = desk.json("quorate fleet status")["shards"][0]["replicas"][0].take();
+    desk.ok(&format!("quorate cluster stop --dir net {replica}"));
+    desk.exits(
+        0,
+        "quorate committee show treasury",
+        "HELD, since only the committee's shard can tell",
+    );
 }

@@ -203,6 +203,10 @@ fn a_report_that_froze_nothing_shows_in_an_approvals_review_and_among_the_alarms
     let report = "carol's key is reported as stolen by bob";
     let rests = format!("WARNING: this decision RESTS ON A REPORTED KEY, since {report}");
     desk.exits(0, &format!("quorate decision show treasury {loot}"), &rests);
+    desk.exits(0, "quorate inbox -p alice", &rests["WARNING: ".len()..]);
+    desk.ok(&format!("quorate decision approve treasury {loot} --out vote.json -p alice"));
+    desk.exits(0, "quorate sign vote.json --review -p alice", &rests);
+    desk.exits(0, "quorate decision open treasury more --approve -y -p carol", &rests);
     let approve = |id| format!("quorate decision approve treasury {id} -p alice -y");
     desk.exits(0, &approve(&loot), &rests);
     desk.exits(0, &approve(&rent), &format!("WARNING: {report}"));
