@@ -1,7 +1,7 @@
 //! `quorate rotation unfinished`: the revocations that a quorum approved, and that nothing has settled.
 //!
-//! The service holds for each that ended at level 7 or later. It kept no such fact before that, so only
-//! the history shows the earlier ones. All of it is the server's word.
+//! The service holds for those from before level 7 only once it has searched its history, at level 8. This
+//! makes the same search at any level, so it shows what that will hold. All of it is the server's word.
 
 use super::{missing_from_list, none_missing};
 use crate::describe::{list, short};

@@ -140,7 +140,7 @@ enum Erasure {
     Retention,
 }
 
-/// These are the two executions of "A hold that level 7 has guessed" in `docs/promises.md`.
+/// These are the first two executions of "Revocations from before level 7" in `docs/promises.md`.
 #[test]
 fn where_the_history_is_gone_four_approvers_leave_what_five_do_so_both_are_held() {
     for erasure in [Erasure::Rollback, Erasure::Wipe, Erasure::Retention] {
@@ -178,7 +178,40 @@ fn where_the_history_is_gone_four_approvers_leave_what_five_do_so_both_are_held(
     }
 }
 
+/// These are the other two.
+#[test]
+fn and_two_lone_proposers_leave_what_a_quorum_does_so_neither_is_held_without_safeguards() {
+    let [of_loners, of_quorum] = [false, true].map(|has_quorum| {
+        let mut scenario = Scenario { retention_ms: Some(8000), ..Scenario::calm(9, 3, 1) };
+        scenario.tuning.checkpoint_ms = 1000;
+        let mut story = Story::of(Scenario { first_level: LEVEL_OF_OLD_DATA, ..scenario });
+        story.rotate(0, |it| it.safeguards = Some(LOCK));
+        let rival = story.prepare_edit(0, |it| it.safeguards = None);
+        story.script.insist(0, rival).unwrap();
+        story.script.world.sleep(15_000);
+        let second_approval = story.prepare_edit(0, revoke_thief);
+        let request = if has_quorum { second_approval } else { story.own_revocation_by(2) };
+        story.script.insist(0, request).unwrap();
+        story.script.world.sleep(900_000);
+        story.script.epoch = story.script.view(0).epoch;
+        assert_eq!(story.upgrade_in_turn(LEVEL_OF_OLD_DATA), None);
+        assert_eq!(story.upgrade_in_turn(7), None);
+        story.what_is_left()
+    });
+    assert_eq!(of_quorum.0[0].implied_by.len(), 2);
+    assert_eq!(of_loners, of_quorum);
+}
+
 impl Story {
+    /// That member's own proposal to revoke the thief.
+    fn own_revocation_by(&mut self, who: usize) -> Request {
+        let mut next = self.script.epoch.config().clone();
+        revoke_thief(&mut next);
+        let (next, key) = (self.script.epoch.successor(next).unwrap().into(), operator(who).0);
+        let proposal = Proposal { next, proposer: key.public_key(), terms: self.terms(0) };
+        Request::Propose(proposal.sign(key).into())
+    }
+
     fn vote_on(&mut self, vote: &Request, choice: Choice, who: usize) {
         let Request::Vote(Vote { id, .. }) = vote else { panic!("it is no vote") };
         let vote = Vote::sign(Subject::Proposal, &self.script.epoch, *id, choice, operator(who).0);
