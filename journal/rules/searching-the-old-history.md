@@ -42,7 +42,7 @@ Our first draft had only the first two. But below level 7 the fifth approval add
 
 **No retries.** The first draft also applied a finding only if the committee had not changed meanwhile. A tenant who kept rotating could then have kept its whole shard from recording holds. Now a true cause that arises during the search takes its key out of the stored guesses, and a finding is checked against the last pardon as it is applied. Two pardons within that one round trip can leave a needless hold, in a committee that plainly can rotate.
 
-A record that cannot be decoded is passed over, and keeps the guess. To stop the node, as a reader's request would, would stop each leader in turn for something that nobody had asked for.
+A record that cannot be decoded keeps the guess, and holds its committee for `lost`. To stop the node, as a reader's request would, would stop each leader in turn for something that nobody had asked for.
 
 ## What no design can tell
 
@@ -52,7 +52,15 @@ Conditions 2 and 3 are a little wider than those pairs. A retention may have dro
 
 ## The attack on paper
 
-ATTACK
+A second model attacked the design, and then read the code. It could not make the search drop a true hold.
+
+| Attack | Result |
+|---|---|
+| A revocation of level 6 still waits as the search runs | Open proposals count too, and the end of one confirms its keys |
+| A pardon and a new true hold come between a finding and its entry | Every cause passes through `hold_while_reported`, which confirms it. A salvage begins a generation, so its new guess is never dropped |
+| A record that cannot be decoded was passed over in silence | It was true. That now holds the committee for `lost` |
+| A block of the archive has no good copy, so the search never ends | It stands. The search tries again each second, and the shard keeps level 7's rules, or leaves its later committees unsearched, until the block is repaired or the history is given up. Such damage is past the bounds of D |
+| The tests of the two pairs should compare the ledgers' bytes | They compare the reports and the history that the service gives. One more request shifts the simulator's timing, and with it the marks and the salts |
 
 ## What checks it
 

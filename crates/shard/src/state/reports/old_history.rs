@@ -145,7 +145,11 @@ impl HistorySearch {
                 Ok(Item::Proposal(proposal)) => self.note_proposal(&proposal),
                 Ok(Item::Decision(_)) => {}
                 // Nobody has asked for this record, so it must not stop every node that comes to lead.
-                Err(_) => self.guesses.clear(),
+                // It may be a revocation of any key.
+                Err(_) => {
+                    self.guesses.clear();
+                    self.accuse(Suspect::LOST, self.began_under.number() + 1);
+                }
             }
         }
         self.item = end.or(self.item);
