@@ -69,13 +69,12 @@ class Certificate(Signable, frozen=True):
 
         One epoch does not show who left in a freeze, or a later hold, so pay only after `wait`.
         """
-        return self._judge(live, None)[0]
+        return self._clearance(live, None)
 
-    def _judge(self, live: Epoch, leavers: str | None) -> tuple[Clearance | None, dict[str, Any]]:
-        """The clearance, and the reason for it if that is a hold."""
+    def _clearance(self, live: Epoch, leavers: str | None) -> Clearance | None:
         given: dict[str, Any] = {"certificate": self._bare(), "held_as": self.held_as or None}
-        found, reason = call("clearance", list, live=live, leavers=leavers, **given)
-        return cast(Clearance | None, found), reason or {}
+        found = call("clearance", object, live=live, leavers=leavers, **given)
+        return cast(Clearance | None, found)
 
     @property
     def id(self) -> str:

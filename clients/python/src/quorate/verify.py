@@ -6,6 +6,7 @@ Every function either returns or raises, so a forgotten `if` cannot accept a for
 from __future__ import annotations
 
 from dataclasses import dataclass
+from typing import Any
 
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
@@ -102,8 +103,8 @@ def verify_certificate(
     activated = chain.hash_at(certificate.epoch.number)
     departed = None if allow_departed else trust.departed
     call("verify_certificate", str, trust=trust, activated=activated, departed=departed, **proof)
-    if allow_held:
-        return
-    clearance, reason = certificate._judge(chain.head, chain.leavers)
+    clearance = None if allow_held else certificate._clearance(chain.head, chain.leavers)
     if clearance in ("frozen", "revoked"):
+        known: dict[str, Any] = {"live": chain.head, "leavers": chain.leavers}
+        reason = call("held", dict, certificate=proof["certificate"], clearance=clearance, **known)
         raise Held(certificate, clearance, reason)

@@ -164,18 +164,18 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             let (all, trust) = (vec![(certificate, activated)], extended(trust, roster)?);
             VerifiedCertificate::check_all(all, &trust, &VERIFIER)?[0].outcome
         },
-        // `held_as` is the `clearance` that a saved certificate may carry. It gives the clearance, and the
-        // cause and the remedy of any hold.
+        // `held_as` is the `clearance` that a saved certificate may carry.
         "clearance"(
             certificate: Certificate,
             live: Epoch,
             held_as: Option<Clearance>,
             leavers: Option<String>,
         ) => {
-            let leavers = leavers.map_or(Some(Leavers::default()), |it| Leavers::from_text(&it));
-            let leavers = leavers.ok_or_else(|| invalid("that chain is not from `verify_chain`"))?;
-            let clearance = leavers.judge(&certificate, saved::clearance(&certificate, &live, held_as)?);
-            (clearance, clearance.and_then(|it| crate::Held::explaining(it, &certificate, &live, &leavers)))
+            saved::leavers(leavers)?.judge(&certificate, saved::clearance(&certificate, &live, held_as)?)
+        },
+        // The cause and the remedy, if that clearance is a hold.
+        "held"(certificate: Certificate, live: Epoch, clearance: Clearance, leavers: Option<String>) => {
+            crate::Held::explaining(clearance, &certificate, &live, &saved::leavers(leavers)?)
         },
         // `decisions` has the outcome of each verified certificate, and null for a decision without one.
         "check_completeness"(

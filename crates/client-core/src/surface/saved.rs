@@ -64,6 +64,12 @@ pub(super) fn verify(
     Ok(json!({"head": head, "certificate": certificate, "clearance": clearance, "held": held}))
 }
 
+/// Those that a host has kept beside a verified chain, if it has.
+pub(super) fn leavers(text: Option<String>) -> Result<Leavers, Error> {
+    let leavers = text.map_or(Some(Leavers::default()), |it| Leavers::from_text(&it));
+    leavers.ok_or_else(|| invalid("that chain is not from `verify_chain`"))
+}
+
 /// The graver of what `live` says of an approval, and of what it was saved with.
 pub(super) fn clearance(
     certificate: &Certificate,
