@@ -72,7 +72,7 @@ fn a_thief_is_not_paid_while_the_recovery_that_revokes_his_keys_waits() {
 
     desk.json(&format!("quorate rotation veto treasury {recovery} -k carol.key -k bob.key"));
     assert_eq!(
-        desk.execute(HELD, "", "pardon each reported key"),
+        desk.execute(HELD, "", "revoke or pardon each key"),
         NOTHING,
         "the thief's veto pays him"
     );

@@ -23,7 +23,7 @@ fn a_thief_is_not_paid_after_a_restore_has_lost_his_revocation() {
     assert_eq!(desk.execute(HELD, &options, WAY_OUT), NOTHING);
     desk.exits(0, "quorate executor status --state state.json", WAY_OUT);
     desk.exits(0, &format!("quorate committee show treasury {RESTORED}"), WAY_OUT);
-    desk.exits(HELD, &format!("quorate decision wait treasury {loot} {RESTORED}"), "pardon `lost`");
+    desk.exits(HELD, &format!("quorate decision wait treasury {loot} {RESTORED}"), WAY_OUT);
 
     // Another key may have been stolen too.
     desk.json(&format!("quorate {revoke} {RESTORED}"));
