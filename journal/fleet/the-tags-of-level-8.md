@@ -34,10 +34,10 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | Ledger record | 14 | `HoldsRecorded` | `RECORDED_HOLDS` |
 | Ledger record | 15 | `Outcomes` | The log's first entry of level 8 |
 | Ledger record | 16 | `Salvaged` | The log's first entry of level 8 |
-| A shard's command | The last | `RecordHolds`, `RecordOutcomes` | As their records |
+| A shard's command | The last | `RecordHolds`, `RecordOutcomes`, `Searched` | As their records |
 | `Reply`, between nodes | The last | `InHold` | The log's first entry of level 8 |
 | A piece of a salvage | The last | `Witnessed::Hold`, `Witnessed::EveryHold` | `RECORDED_HOLDS` |
-| `v8::Added` | In this order | `holds`, `recording`, `event_hashes` | |
+| `v8::Added` | In this order | `holds`, `recording`, `event_hashes`, `deferred`, `unsearched` | |
 | A vote's effect | The weight 0 | A revoked key's approval that waits for the deadline. `v8::Added` lists those in `deferred` | The log's first entry of level 8 |
 | A witness's directory | A tail, written only if it is not empty | The newest hold of each committee, and the newest record of outcomes | |
 | Order | 13 in signed bytes | `Intent`, which no client can send (E33) | `AGREED_GIVE_UPS` |

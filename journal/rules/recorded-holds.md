@@ -69,6 +69,6 @@ Every run plays ten seeds in each of three ways: at level 8, at level 7, and wit
 
 ## What is left
 
-- A hold that level 7 guessed, at a migration or a salvage before the upgrade, is recorded as it stands. Level 8 cannot tell it from a true one without reading the archive, so M111 remains for those.
+- A hold that level 7 guessed, at a migration or a salvage before the upgrade, is recorded as it stands. The shard now [searches its archive](searching-the-old-history.md) first, which drops such a hold where the history is whole, and finds those of M96.
 - In a committee whose list of revoked keys is full, a key counts as revoked only while it has no seat. If such a key was held, left and is seated again, a salvage or a read from the witnesses finds its hold again, until a pardon.
 - If the witnesses get a removal's hold and not its link, and the shard is then lost, the key is held though it never left. A quorum had approved that removal, and the key is reported.

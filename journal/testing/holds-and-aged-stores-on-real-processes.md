@@ -46,7 +46,7 @@ And an export of four quiet committees took 51 to 75 s on one node, since each s
 
 ## What was found
 
-The [open finds](open-finds.md#holds) say how to reproduce the last three.
+The last three [have since been mended](../clients/one-answer-for-a-held-approval.md), and have tests in `unmarked.rs`.
 
 1. **The fence for old payers left proofs in pages that may lag,** and in the stream of events. [Its design](../clients/old-payers.md) knew that, and held that no shipped payer reads those. But Rust's `Feed` asks for such a page every time after its first, and the executor of 0.8.0 reads that feed with proofs. The proofs were fetched from real nodes. That this executor then pays is known from its source at `e72d61fa`, since no build of it was at hand. `fd715bde` mends it. With the same requests, none of three nodes then gave a held proof without the header, and a clear approval kept its proof.
 2. The promises said that a key which was removed outside a freeze is trusted "until somebody reports" it. One member reported such a key, and the executor still paid. Only a freeze or a revocation holds for it, as `key revoke` itself warns. The sentence now says so.

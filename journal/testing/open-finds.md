@@ -13,7 +13,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 | H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
 | M60, M63, M86, M103, M107 | Each file names a cure or a reason |
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |
-| M96, M13 | [The same reading](what-gave-way-in-0100.md) says what each could use. Each first needs a test that is expected to fail |
+| M13 | [The same reading](what-gave-way-in-0100.md) says what each could use. Each first needs a test that is expected to fail |
 | K3 | One cure was tried, and failed |
 | W3, P45, E39, J23, J27, U3, T12, M94 | No fix has been tried |
 | All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof. The file of M60 says why it has no test |
@@ -21,7 +21,6 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 ## Seen, but with no test
 
 - An old copy that is unpacked over a node's data [still counts in four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk), by reading. No seed draws an unpacking.
-- By reading, the page can break a payload's line inside an amount (V7).
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.
 - In the simulator, opens with references wait for a rotation after a salvage, so a committee that cannot rotate never gets those back.
 - `close-proving` was once accepted while the whole old fleet was only paused.
@@ -33,7 +32,6 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered, and in a third 19,625 expired. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. All were on a busy machine.
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.
 - A newcomer without `data/new` stays blank for about 1.3 s after `fleet add`. A power cut then stops every shard until `--accept-empty`. So does killing a founder early in its first start.
-- The console says "the committee is frozen" of an unfinished revocation, and Python says so of a restore's hold. The review of `--remove` does not say that removing a reported key holds payments. These belong with V4 and V6, which no fix has been tried for: the page and the console do not use the core's `Held`, and neither the page, the review of an approval nor the lists of alarms show a report of theft.
 - Three scripts of the simulator pass only with their own seed, and did so before foundings named a generation. Of seeds 2 to 8, `a_leader_whose_drive_fails_reads_hands_over` fails on seven, `peers_that_have_agreed_still_count_once_they_have_lost_the_entry` on five, and `so_does_one_whose_repair_waits_for_a_replica_that_is_away` on two. Nobody has traced whether the tests or the nodes are at fault.
 - Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.
 - In a chain of three half-connected nodes, the middle one can make no fallback read (Q2). A fleet that an earlier release restored keeps the old names of its zones (A9).
@@ -42,11 +40,13 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ### Holds
 
-[A trial on real processes](holds-and-aged-stores-on-real-processes.md) found these. None pays what should be held. Each begins with a committee of `a`, `b`, `c` and `d` that has an approval by `a` and `d`.
+None of these pays what should be held, or names a wrong cause. [The journal](../clients/one-answer-for-a-held-approval.md) has the reasons.
 
-- **The removal of a reported key is given the wrong cause.** Run `key revoke c.pub --freeze -k a.key`, and then a rotation with `--remove c`. `committee show` says that "a revocation is unfinished", and the executor that the committee "is waiting to revoke a key", although no quorum approved one. Their remedy is right. `decision wait` and `verify --approved` name three possible causes and no remedy, for this hold and for those of a revocation or a restore.
-- **An honest key that left in a freeze under 0.9.0 is now held, and nothing names its committee beforehand.** On 0.9.0, rotate with `--revoke` of a fifth key, `--freeze`, `--remove d --routine` and `--unfreeze`. That release's `decision wait` exits with 0, and this one's with 11, as the changelog says. But neither the review of `finish-upgrade` nor `committee show` mentions it, and `--pardon d.pub` executes and changes nothing. Only an executor can release such an approval.
-- **`committee show` is silent about a hold that the witnesses cannot tell.** Under a time lock, approve and veto a revocation of 70 keys, and stop all the shard's replicas. The API says `unknown`, and payers rightly exit with 6, but the command prints no line about the approvals. The API also says `unknown` after all 70 are pardoned.
+- The service lists reports only by committee. So the console's page of alarms shows none, and says so. `rotation alarms` with no name shows only those of pinned committees.
+- The reply to a vote has only the service's clearance, so it names no single cause, and does not know who left in a freeze under 0.9.0.
+- Only an executor can release an approval whose key left in a freeze. A later pardon of that key could end the hold, but every payer and verifier would have to agree.
+- With its shard down, a committee reads `unknown` after a pardon of over 64 held keys, until its next pardon.
+- The [search of the old history](../rules/searching-the-old-history.md) has run only in the simulator and on the small fixtures, and has not been timed.
 
 ## Known only from reading
 

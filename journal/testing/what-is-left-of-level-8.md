@@ -12,9 +12,6 @@ Losses and wrong answers come before any work on speed.
 |---|---|---|
 | V31 | A copy of a running fleet can win over its original. A tester found it, and 0.9.0 has it too | Design a cure. It has a test that is expected to fail |
 | M13 | The last minute before a fork is lost after a plain copy of disks. **That is worse than 0.9.0,** and is the price of deleting the rule that let abandoned approvals stand. Three remainders have no test | Give each a test, and then a cure or two executions |
-| M96, M111 | Each is mended only for what happens at level 8, or only in part | M96 needs a failing test. M96 could record a hold where it now only lists |
-| V4, V6 | Commits `4933fd76` and `a5ba7daf` mend most of both. They are in the history, but not in the tree | Cherry-pick them. With them the console's test "with most nodes down, nothing is reported absent" fails, probably by the order of two lines in `alarms.js`, and `items.py` must import `Any`. Until then, an open page of the console also stays green when a hold begins within an epoch |
-| V7 | The command line is mended | By reading, the page can still break a line inside an amount |
 | V10 | The command line's veto [is mended](../clients/bugs/v10-a-veto-waited-for-a-chain.md) | Let the page and the libraries veto without the chain too |
 | Stamps at level 7 (T1) | [Mended](../consensus/stamps-at-level-7.md), but for a shard that has lost data and has a leader of 0.9.0 | Decide whether foundings on such a shard may wait for `finish-upgrade`, which would close it |
 | Lists after resumed machines | By reading, a list can still [pass over an item of an overwritten tail](../storage/bugs/d2-snapshots-reuse-outcome-numbers.md#a-list-trusted-a-date-that-resumed-machines-had-settled), if the two branches differ in no outcome | Write the failing test |

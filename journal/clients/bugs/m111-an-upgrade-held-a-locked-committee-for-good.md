@@ -23,3 +23,5 @@ The upgrade no longer holds if a rival below level 7 raised the threshold over t
 **Tests.** The simulator's [`doubts.rs`](../../../crates/sim/tests/clearance/doubts.rs). Its first failed before the fix, and `but_not_for_four_who_were_no_quorum` is expected to fail. The test of the order's review has such a committee under the binary of 0.8.0. Both checkers now refuse a hold for a lone backer.
 
 **Since.** Level 8 [records each hold](../../rules/recorded-holds.md), and `but_not_for_four_who_were_no_quorum` passes. It keeps what level 7 had guessed.
+
+The shard now [drops a guess that its whole history refutes](../../rules/searching-the-old-history.md). The rest is past the bounds.

@@ -14,3 +14,5 @@
 `doubts::the_upgrade_holds_for_a_revocation_that_a_rival_cut_short_by_dropping_the_safeguards` is expected to fail.
 
 **Since.** `quorate rotation unfinished` [finds what is left in the history](../../rules/recorded-holds.md), and the test that was expected to fail now checks that.
+
+The shard now [makes that search itself](../../rules/searching-the-old-history.md), and records the hold.
