@@ -1,13 +1,13 @@
 //! Where each committee's reports are. They form a list on disk, so memory holds only its end.
 
-use super::directory::{Directory, Place};
+use super::directory::Directory;
 use super::format::{Entry, Header, Stored, unreadable};
-use super::view::View;
+use super::view::{Chain, View};
 use crate::Error;
 use quorate_planted::planted;
 use quorate_protocol::ledger::{Filing, Record};
 use quorate_protocol::{Epoch, EpochNumber, Name, ShardId, Suspect};
-use quorate_store::{Snapshot, Store};
+use quorate_store::Store;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 
@@ -100,32 +100,9 @@ impl<'a> View<'a> {
         }
         Ok(all)
     }
-
-    /// One committee's reports, for another thread to read. This reads nothing itself.
-    pub fn report_list(&self, committee: &Name) -> ReportList {
-        ReportList {
-            stored: self.store.snapshot(self.shard.into()),
-            shard: self.shard,
-            length: self.entries(),
-            last_generation: self.directory.last_generation(self.entries()).unwrap_or(0),
-            newest_link: self.directory.newest(committee),
-            newest_report: self.directory.reports.newest(committee),
-        }
-    }
 }
 
-/// The reports that one committee had in a [`View`]. Like any [`Snapshot`], it should not live long.
-pub struct ReportList {
-    stored: Snapshot,
-    shard: ShardId,
-    length: u64,
-    last_generation: u64,
-    /// These two may lie past the view's head.
-    newest_link: Option<Place>,
-    newest_report: u64,
-}
-
-impl ReportList {
+impl Chain {
     /// For each key that is reported since the pardon in epoch `since`, the epoch that was live at its
     /// first report. It gives nothing if the shard has begun a generation since one of those reports.
     pub fn first_reports(
@@ -145,7 +122,7 @@ impl ReportList {
             index = earlier;
         }
         let live_at = |(key, index)| {
-            let link = self.newest_link.map(|it| it.within(&self.stored, self.shard, index));
+            let link = self.newest.map(|it| it.within(&self.stored, self.shard, index));
             Ok((key, link.transpose()?.flatten().map_or(0, |it| it.number)))
         };
         firsts.into_iter().map(live_at).collect::<Result<_, _>>().map(Some)

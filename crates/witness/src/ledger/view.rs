@@ -126,6 +126,8 @@ impl<'a> View<'a> {
             shard: self.shard,
             length: self.entries(),
             newest: self.directory.newest(committee),
+            newest_report: self.directory.reports.newest(committee),
+            last_generation: self.directory.last_generation(self.entries()).unwrap_or(0),
         }
     }
 
@@ -179,14 +181,17 @@ impl<'a> View<'a> {
     }
 }
 
-/// The links that one committee had in a [`View`]. Like any [`Snapshot`], it should not live long.
+/// The links and reports that one committee had in a [`View`]. Like any [`Snapshot`], it should not live long.
 #[derive(Clone)]
 pub struct Chain {
-    stored: Snapshot,
-    shard: ShardId,
-    length: u64,
-    /// It may lie past the view's head.
-    newest: Option<Place>,
+    pub(super) stored: Snapshot,
+    pub(super) shard: ShardId,
+    pub(super) length: u64,
+    /// These two may lie past the view's head.
+    pub(super) newest: Option<Place>,
+    pub(super) newest_report: u64,
+    /// The index of the record that began the shard's generation.
+    pub(super) last_generation: u64,
 }
 
 impl Chain {

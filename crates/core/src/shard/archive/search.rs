@@ -6,15 +6,12 @@ use crate::host::Host;
 use crate::stop::unless_damaged;
 use quorate_protocol::Unknown;
 use quorate_shard::Stretch;
-use quorate_witness::ReportList;
 
 pub(crate) struct Searching {
     pub group: Group,
     pub instance: u64,
     stretch: Box<Stretch>,
     stored: Stored,
-    /// Absent while this node's copy of the ledger lags or is damaged. The stretch is then read again later.
-    reports: Option<ReportList>,
 }
 
 impl Searching {
@@ -28,16 +25,18 @@ impl Searching {
         let name = stretch.committee();
         let view = host.witness.view(group.shard, stretch.witnessed).map_err(Stop::from);
         let view = unless_damaged(view)?.flatten();
+        // While this node's copy of the ledger lags or is damaged, the stretch fails and is read again later.
         let chains = view.map(|it| [(name, it.chain(&name))].into_iter().collect());
         let stored = Stored::new(host, group, inheritance, chains.ok_or(Unknown::Busy));
-        let reports = view.map(|it| it.report_list(&name));
-        Ok(Self { group, instance, stretch, stored, reports })
+        Ok(Self { group, instance, stretch, stored })
     }
 
     pub fn run(&mut self) {
-        let Self { stretch, stored, reports, .. } = self;
+        let (stretch, stored) = (&mut self.stretch, &self.stored);
+        let name = stretch.committee();
         stretch.run(stored, |since| {
-            stored.check(reports.as_ref().ok_or(Unknown::Busy)?.first_reports(since))
+            stored
+                .check(stored.chains.as_ref().map_err(Unknown::clone)?[&name].first_reports(since))
         });
     }
 
