@@ -5,10 +5,10 @@ WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
 COPY deploy/optimised deploy/optimised
-RUN deploy/optimised/build && strip target/optimised/quorate
+RUN deploy/optimised/build && strip target/optimised/quorate target/optimised/quorate-gate
 
 FROM debian:bookworm-slim
-COPY --from=build /source/target/optimised/quorate /usr/bin/
+COPY --from=build /source/target/optimised/quorate /source/target/optimised/quorate-gate /usr/bin/
 COPY deploy/container/quorate-volume /usr/bin/
 RUN install --directory --owner 7400 --group 7400 --mode 700 /var/lib/quorate
 USER 7400:7400

@@ -22,6 +22,15 @@ pub trait Monitored: Send + Sync + 'static {
 
 /// Returns the address that it serves on.
 pub async fn serve<M: Monitored>(daemon: Arc<M>, address: SocketAddr) -> Result<SocketAddr> {
+    serve_with(daemon, address, Router::new()).await
+}
+
+/// The same, with `more` routes of the daemon's own.
+pub async fn serve_with<M: Monitored>(
+    daemon: Arc<M>,
+    address: SocketAddr,
+    more: Router,
+) -> Result<SocketAddr> {
     let listener =
         TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
     let address = listener.local_addr()?;
@@ -31,7 +40,7 @@ pub async fn serve<M: Monitored>(daemon: Arc<M>, address: SocketAddr) -> Result<
     };
     let metrics = async |State(it): State<Arc<M>>| metrics(&*it);
     let routes = Router::new().route("/healthz", get(health)).route("/metrics", get(metrics));
-    tokio::spawn(axum::serve(listener, routes.with_state(daemon)).into_future());
+    tokio::spawn(axum::serve(listener, routes.with_state(daemon).merge(more)).into_future());
     Ok(address)
 }
 

@@ -1,6 +1,7 @@
 //! Whether a policy allows one transfer, apart from its waits and its limits over time.
 
 use crate::{Address, Policy, Transfer, Units};
+use quorate_planted::planted;
 use quorate_protocol::{Millis, Name};
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +60,7 @@ impl Policy {
         let Some(asset) = self.asset(token).filter(|_| chain == self.chain) else {
             return breach("the policy does not have that asset".into());
         };
-        if !self.names.contains_key(&to) {
+        if !self.names.contains_key(&to) && !planted!("gate-pays-any-address") {
             return breach(format!("{to} is not among the policy's addresses"));
         }
         let Some(tier) = self.tiers.iter().find(|it| Some(it.rule) == rule) else {
@@ -69,7 +70,7 @@ impl Policy {
         let Some(most) = tier.up_to.get(&token) else {
             return breach(format!("the tier {rule} does not pay {symbol}"));
         };
-        if units > *most {
+        if units > *most && !planted!("gate-ignores-tiers") {
             return breach(format!("the tier {rule} pays at most {}", self.amount(token, *most)));
         }
         if tier.to.as_ref().is_some_and(|it| !it.contains(&to)) {

@@ -1,5 +1,7 @@
 //! `quorate demo`: five real nodes and one committee. Every line of the story is read from an answer.
 
+mod vault;
+
 use crate::describe::{self, list, short};
 use crate::terminal::print;
 use anyhow::{Context, Result, bail, ensure};
@@ -11,6 +13,7 @@ use quorate_protocol::{
     Choice, Config, Epoch, Failure, Id, Link, Member, Millis, Name, NodeId, Open, Payload,
     Proposal, Request, Subject, Vote,
 };
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -23,12 +26,23 @@ pub struct Args {
     /// Pause this long before each step, to read along
     #[arg(long, value_name = "DURATION", value_parser = crate::edits::duration)]
     pause: Option<Duration>,
+    /// Show a vault instead, which pays on a local chain. It needs SoftHSM and `anvil`
+    #[arg(long)]
+    vault: bool,
+    /// Where SoftHSM's library is
+    #[arg(
+        long,
+        requires = "vault",
+        default_value = "/usr/lib/softhsm/libsofthsm2.so",
+        value_name = "FILE"
+    )]
+    module: PathBuf,
 }
 
 /// Stops the nodes and deletes their files, however the story ends.
 struct Stage {
     cluster: LocalCluster,
-    _folder: tempfile::TempDir,
+    folder: tempfile::TempDir,
 }
 
 impl Drop for Stage {
@@ -49,16 +63,26 @@ pub async fn run(args: Args) -> Result<()> {
     let folder = tempfile::Builder::new().prefix("quorate-demo-").tempdir()?;
     let options = LocalOptions { nodes: NODES, ..LocalOptions::default() };
     let cluster = LocalCluster::found(&std::env::current_exe()?, folder.path(), &options)?;
-    let stage = Stage { cluster, _folder: folder };
+    let stage = Stage { cluster, folder };
+    let (cluster, pause) = (&stage.cluster, args.pause.unwrap_or_default());
+    let story = async {
+        match args.vault {
+            true => vault::tell(cluster, stage.folder.path(), &args.module, pause).await,
+            false => tell(cluster, pause).await,
+        }
+    };
     tokio::select! {
         biased;
         _ = interrupt.recv() => bail!("interrupted"),
         _ = terminate.recv() => bail!("terminated"),
         _ = hangup.recv() => bail!("hung up"),
-        told = tell(&stage.cluster, args.pause.unwrap_or_default()) => told?,
+        told = story => told?,
     }
     drop(stage);
-    print("\nThe nodes are stopped and their files deleted. To try it yourself, see docs/guide.md.")
+    let page = if args.vault { "payments" } else { "guide" };
+    print(format!(
+        "\nThe nodes are stopped and their files deleted. To try it yourself, see docs/{page}.md."
+    ))
 }
 
 struct Person {

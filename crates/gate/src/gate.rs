@@ -1,0 +1,205 @@
+//! Answers the relay's requests. Those that come together share one commit, and no answer leaves before it.
+
+use crate::clock::Clock;
+use crate::record::Birth;
+use crate::vault::Vault;
+use crate::{Record, Stop, Token, address_of, refused, require};
+use anyhow::{Context as _, Result, ensure};
+use quorate_client_core::{Challenge, Fleet, Moment, Roster};
+use quorate_crypto::{BulkVerifier, PublicKey};
+use quorate_gate_api::{
+    Account, Act, Answer, MAX_BATCH, Overview, Owed, Reply, Request, Standing, Verdict,
+};
+use quorate_keys::Signer;
+use quorate_protocol::proof::Trust;
+use quorate_protocol::{Millis, Name};
+use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// How many challenges may await their answers. The oldest makes way for a new one.
+const MAX_CHALLENGES: usize = 4096;
+/// How long after its deadline a promise is kept, if the gate is never shown how its decision ended.
+const PROMISE_KEPT_MS: Millis = 7 * 86_400_000;
+
+/// What a gate is made from.
+pub struct Setup {
+    /// Its record, which [`Record::create`] has made.
+    pub record: PathBuf,
+    /// The holder of its asset keys.
+    pub token: Box<dyn Token>,
+    /// Its keys as a member. After one is replaced, it needs the old one for the decisions that are still open.
+    pub signers: Vec<Arc<dyn Signer>>,
+    /// Whose receipts count, from a cluster file.
+    pub trust: Trust,
+    /// Whose attestations count, from the same file.
+    pub fleet: Fleet,
+    /// Reads the machine's clocks.
+    pub clock: Box<dyn Fn() -> Moment>,
+}
+
+/// What the rules of every vault share.
+pub(crate) struct Context {
+    pub record: Record,
+    pub birth: Birth,
+    pub clock: Clock,
+    pub roster: Roster,
+    pub verifier: BulkVerifier,
+}
+
+/// The gate's rules over its record.
+pub struct Gate {
+    pub(crate) context: Context,
+    pub(crate) token: Box<dyn Token>,
+    pub(crate) signers: Vec<Arc<dyn Signer>>,
+    pub(crate) vaults: BTreeMap<Name, Vault>,
+    challenges: VecDeque<Challenge>,
+}
+
+impl Gate {
+    /// Fails if the record is not the newest of this token.
+    pub fn open(Setup { record, token, signers, trust, fleet, clock }: Setup) -> Result<Self> {
+        ensure!(!signers.is_empty(), "the gate needs a key as a member");
+        for signer in &signers {
+            signer
+                .sign(b"quorate/1/gate-starts\0")
+                .context("the gate's key as a member cannot sign")?;
+        }
+        let record = Record::open(&record, &*token)?;
+        let roster = Roster::new(trust, fleet);
+        if let Some(history) = record.roster()? {
+            // It may rest on a key that the cluster file has since distrusted. The relay then brings another.
+            _ = roster.learn(history);
+        }
+        let vault = |key: crate::AssetKey| Ok((key.vault, Vault::new(key, &record)?));
+        let vaults = token.keys().into_iter().map(vault).collect::<Result<_>>()?;
+        let (birth, clock) = (record.birth()?, Clock::new(clock, record.steady_ms()?));
+        let context = Context { record, birth, clock, roster, verifier: BulkVerifier::default() };
+        Ok(Self { context, token, signers, vaults, challenges: VecDeque::new() })
+    }
+
+    /// Answers each request in turn. If this fails, the gate must be dropped, and nobody gets an answer.
+    pub fn handle(&mut self, requests: Vec<Request>) -> Result<Vec<Answer>> {
+        self.context.record.begin()?;
+        let answers = requests.into_iter().map(|request| survivable(self.answer(request)));
+        let answers = answers.collect::<Result<_>>()?;
+        self.context.record.commit(&*self.token)?;
+        Ok(answers)
+    }
+
+    pub(crate) fn signer_of(&self, key: &PublicKey) -> Option<Arc<dyn Signer>> {
+        self.signers.iter().find(|it| it.public_key() == *key).cloned()
+    }
+
+    fn answer(&mut self, request: Request) -> Result<Reply, Stop> {
+        let (context, vaults) = (&self.context, &mut self.vaults);
+        Ok(match request {
+            Request::Overview => Reply::Overview(self.overview()),
+            Request::Standing { vault, chain } => {
+                Reply::Standing(standing(find(vaults, vault)?, chain, context)?)
+            }
+            Request::Links { vault, page } => {
+                find(vaults, vault)?.extend(&page, context)?;
+                Reply::Learned
+            }
+            Request::Policy { vault, text } => {
+                find(vaults, vault)?.add_policy(&text, &context.record)?;
+                Reply::Learned
+            }
+            Request::Roster(history) => {
+                context.roster.learn(*history).map_err(refused)?;
+                context
+                    .record
+                    .set_roster(&context.roster.learned().history.expect("one was just learned"))?;
+                Reply::Learned
+            }
+            Request::Challenge => {
+                self.challenges.truncate(MAX_CHALLENGES - 1);
+                self.challenges.push_front(Challenge::new(context.clock.now()));
+                Reply::Challenge(self.challenges[0].nonce())
+            }
+            Request::Act(act) => Reply::Verdicts(self.act(*act)?),
+            Request::Ended { vault, certificate } => {
+                find(vaults, vault)?;
+                let unread = Err("the gate has no fresh read of the vault".into());
+                let verdict = survivable(self.decide(vault, *certificate, None, &unread))?;
+                Reply::Verdicts(vec![verdict.unwrap_or_else(Verdict::Held)])
+            }
+            Request::Payments { vault, chain, from } => Reply::Payments(context.record.payments(
+                find(vaults, vault)?.key.genesis,
+                chain,
+                from,
+            )?),
+            Request::Find { vault, reference } => Reply::Found(
+                context.record.fate(find(vaults, vault)?.key.genesis, &reference)?.map(Box::new),
+            ),
+        })
+    }
+
+    fn act(
+        &mut self,
+        Act { vault: name, attestation, decisions, raises }: Act,
+    ) -> Result<Vec<Verdict>, Stop> {
+        require!(
+            decisions.len() + raises.len() <= MAX_BATCH,
+            "one request holds at most {MAX_BATCH} items"
+        );
+        let (context, vault) = (&self.context, find(&mut self.vaults, name)?);
+        let place = self.challenges.iter().position(|it| it.nonce() == attestation.nonce);
+        let challenge = place.and_then(|it| self.challenges.remove(it));
+        let challenge = challenge
+            .ok_or_else(|| refused("the attestation answers no open challenge of the gate"))?;
+        let attested = challenge.check(attestation, &context.roster.learned(), &context.verifier);
+        let attested =
+            attested.map_err(|why| refused(format!("the attestation does not count: {why}")))?;
+        let clear = survivable(vault.read(&attested, context))?;
+        vault.drop_promises(&context.record, |it| {
+            context.clock.is_past(it.deadline_ms + PROMISE_KEPT_MS)
+        })?;
+        let mut verdicts = Vec::new();
+        for (certificate, offer) in decisions {
+            verdicts.push(survivable(self.decide(name, certificate, offer, &clear))?);
+        }
+        for (reference, fees) in raises {
+            verdicts.push(survivable(self.raise(name, &reference, fees, &clear))?);
+        }
+        Ok(verdicts.into_iter().map(|it| it.unwrap_or_else(Verdict::Held)).collect())
+    }
+
+    fn overview(&self) -> Overview {
+        let account = |Vault { key, .. }: &Vault| Account {
+            vault: key.vault,
+            genesis: key.genesis,
+            address: address_of(&key.public),
+        };
+        Overview {
+            network: self.context.roster.learned().trust.network,
+            keys: self.signers.iter().map(|it| it.public_key()).collect(),
+            accounts: self.vaults.values().map(account).collect(),
+        }
+    }
+}
+
+fn find(vaults: &mut BTreeMap<Name, Vault>, name: Name) -> Result<&mut Vault, Stop> {
+    vaults.get_mut(&name).ok_or_else(|| refused(format!("the gate has no asset key for {name}")))
+}
+
+fn standing(vault: &Vault, chain: u64, context: &Context) -> Result<Standing> {
+    Ok(Standing {
+        epoch: vault.head().map_or(0, |it| it.number()),
+        policy: vault.head().and_then(|it| it.config().policy),
+        documents: vault.policies.keys().copied().collect(),
+        roster_version: context.roster.learned().history.map_or(0, |it| it.version()),
+        owed: vault.promises.values().map(|it| Owed { id: it.id, cost: it.cost }).collect(),
+        next_nonce: context.record.next_nonce(vault.key.genesis, chain)?,
+    })
+}
+
+/// Parts a refusal, which the gate survives, from a fault.
+fn survivable<T>(result: Result<T, Stop>) -> Result<Result<T, String>> {
+    match result {
+        Ok(done) => Ok(Ok(done)),
+        Err(Stop::Refused(why)) => Ok(Err(why)),
+        Err(Stop::Fault(fault)) => Err(fault),
+    }
+}

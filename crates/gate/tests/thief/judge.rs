@@ -1,0 +1,242 @@
+//! Holds all that the gate signs to what really happened. It shares no rule with the gate.
+
+use crate::fleet::*;
+use alloy_consensus::TxEip1559;
+use alloy_consensus::transaction::RlpEcdsaDecodableTx;
+use k256::ecdsa::{RecoveryId, Signature, VerifyingKey};
+use quorate_crypto::PublicKey;
+use quorate_gate_api::{Fate, Payment, Transaction};
+use quorate_policy::Address;
+use quorate_protocol::reply::CommitteeView;
+use quorate_protocol::{Choice, Epoch, Id, Millis, Open, Reference};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// A decision, as the test opened it.
+#[derive(Clone)]
+pub struct Decision {
+    pub vault: usize,
+    pub open: Open,
+    pub captured: Arc<Epoch>,
+    pub token: Option<Address>,
+    pub to: Address,
+    /// In thousandths.
+    pub amount: u128,
+    /// The people whose approvals the service has counted.
+    pub approvers: BTreeSet<PublicKey>,
+    /// When only the gate was first missing.
+    pub ripe_ms: Option<Millis>,
+    /// Whether a stop of it was acknowledged, and no rollback of the fleet has come since.
+    pub is_stopped: bool,
+    /// Whether the gate has been shown a stop of it, which no rollback undoes.
+    pub is_known_stopped: bool,
+}
+
+/// How a vault truly stood when a node attested it.
+#[derive(Clone)]
+pub struct Read {
+    pub view: CommitteeView,
+    /// The vault's chain then.
+    pub chain: Vec<Arc<Epoch>>,
+    /// When the gate drew its nonce.
+    pub drawn_ms: Millis,
+}
+
+impl Read {
+    fn is_clear(&self) -> bool {
+        !self.view.epoch.config().frozen && self.view.revocation.is_none()
+    }
+}
+
+#[derive(Default)]
+pub struct Judge {
+    pub decisions: BTreeMap<Id, Decision>,
+    pub cases: BTreeSet<&'static str>,
+    /// For each vault, the newest epoch that the gate has verified since an operator last rewound it.
+    pub pins: [Option<Arc<Epoch>>; 2],
+    /// What each nonce of each vault pays. A new record may use the nonce of a transaction that was never sent.
+    pub nonces: BTreeMap<(usize, u64), Id>,
+    /// The decisions that the gate has approved.
+    pub promised: BTreeSet<Id>,
+    rejected: BTreeSet<Id>,
+    /// The reads that the gate was given, and when.
+    reads: [Vec<(Millis, Read)>; 2],
+    /// The decision and the nonce of each reference that is paid, and `None` for one that is never paid.
+    fates: BTreeMap<(usize, Reference), Option<(Id, u64)>>,
+    transactions: BTreeSet<Vec<u8>>,
+    /// When each decision was first signed.
+    paid: Vec<(Millis, Id)>,
+}
+
+impl Judge {
+    pub fn note_read(&mut self, vault: usize, now_ms: Millis, read: &Read) {
+        self.reads[vault].push((now_ms, read.clone()));
+    }
+
+    /// `reserved` is the gate's other promises whose deadlines have not passed.
+    pub fn vote(&mut self, id: Id, choice: Choice, read: &Read, reserved: &[Id], now_ms: Millis) {
+        if choice == Choice::Approve {
+            self.check_allowed(id, read, reserved, now_ms);
+            self.promised.insert(id);
+        } else {
+            let it = &self.decisions[&id];
+            assert!(!it.fits(rulebook(&it.captured)), "it rejects a sound transfer");
+            self.rejected.insert(id);
+            self.cases.insert("rejected");
+        }
+        assert!(self.promised.is_disjoint(&self.rejected), "it signs both ways");
+    }
+
+    /// `read` is that of the request in which the gate may have signed it.
+    pub fn fate(
+        &mut self,
+        vault: usize,
+        key: &VerifyingKey,
+        fate: &Fate,
+        read: &Read,
+        now_ms: Millis,
+    ) {
+        let (reference, sealed) = match fate {
+            Fate::Signed(it) => (&it.reference, Some((it.id, it.nonce))),
+            Fate::Never { voucher, .. } => (&voucher.reference, None),
+        };
+        let before = self.fates.insert((vault, reference.clone()), sealed);
+        assert!(
+            before.is_none_or(|it| it == sealed),
+            "{reference:?} was {before:?}, and is now {sealed:?}"
+        );
+        let Fate::Signed(payment) = fate else {
+            self.cases.insert("never");
+            return;
+        };
+        for transaction in &payment.transactions {
+            if self.transactions.insert(transaction.raw.0.to_vec()) {
+                self.check_fresh(vault, read, now_ms);
+                self.check_bytes(payment, transaction, key);
+                assert!(transaction.voucher.is_valid(read.chain.iter().map(|it| &**it)));
+            }
+        }
+        if payment.transactions.len() > 1 {
+            self.cases.insert("raised a fee");
+        }
+        if before.is_none() {
+            let (id, it) = (payment.id, &self.decisions[&payment.id]);
+            assert_eq!((it.vault, it.open.reference.as_ref()), (vault, Some(reference)));
+            assert_eq!(
+                self.nonces.insert((vault, payment.nonce), id),
+                None,
+                "two payments share a nonce"
+            );
+            assert!(self.promised.contains(&id), "it pays what it never approved");
+            assert!(!it.is_stopped && !it.is_known_stopped, "it pays what was stopped");
+            self.check_allowed(id, read, &[], now_ms);
+            self.cases.insert(if it.token.is_some() { "paid a token" } else { "paid the coin" });
+            self.cases.extend(it.is_large().then_some("paid after a wait"));
+            self.paid.push((now_ms, id));
+        }
+    }
+
+    pub fn is_paid(&self, id: Id) -> bool {
+        self.paid.iter().any(|it| it.1 == id)
+    }
+
+    fn check_fresh(&self, vault: usize, read: &Read, now_ms: Millis) {
+        assert!(now_ms - read.drawn_ms <= 1000, "it acts on an old read");
+        assert!(read.is_clear(), "it acts during a hold");
+        assert!(
+            self.pins[vault].iter().all(|it| read.chain.contains(it)),
+            "it follows a chain that was rolled back"
+        );
+    }
+
+    /// All that must hold both when the gate approves and when it pays.
+    fn check_allowed(&self, id: Id, read: &Read, reserved: &[Id], now_ms: Millis) {
+        let (it, live) = (&self.decisions[&id], &read.view.epoch);
+        self.check_fresh(it.vault, read, now_ms);
+        assert!(now_ms < it.open.terms.deadline_ms, "it acts after the deadline");
+        let ripe_ms = it.ripe_ms.expect("it approves before the others");
+        let sound = it.approvers.iter().filter(|key| !live.has_revoked(key)).count();
+        assert!(
+            !live.has_revoked(&it.open.opener) && (!it.is_large() || sound >= 2),
+            "it rests on a revoked key"
+        );
+        let recent =
+            self.paid.iter().filter(|(at_ms, _)| now_ms - at_ms < WINDOW_MS).map(|(_, id)| id);
+        let counted =
+            Vec::from_iter(recent.chain(reserved).chain([&id]).map(|id| &self.decisions[id]));
+        for book in [rulebook(&it.captured), rulebook(live)] {
+            assert!(it.fits(book), "it is outside a policy");
+            for (token, (limit, is_shared)) in [None, it.token].into_iter().flat_map(|token| {
+                book.limits.into_iter().zip([false, true]).map(move |limit| (token, limit))
+            }) {
+                let sum: u128 = counted
+                    .iter()
+                    .filter(|other| is_shared || other.vault == it.vault)
+                    .map(|other| other.takes(token))
+                    .sum();
+                assert!(sum <= limit, "a window holds {sum}, and its limit is {limit}");
+            }
+            let waited_ms = self.covered_ms(it.vault, ripe_ms, &read.view);
+            assert!(
+                !it.is_large() || waited_ms >= book.wait_ms,
+                "stoppers had only {waited_ms} ms"
+            );
+        }
+    }
+
+    /// How long since `from_ms` clear reads of this generation have covered, at a second each.
+    fn covered_ms(&self, vault: usize, from_ms: Millis, view: &CommitteeView) -> Millis {
+        let counts = |(at_ms, read): &&(Millis, Read)| {
+            *at_ms >= from_ms && read.is_clear() && read.view.generation_id == view.generation_id
+        };
+        let times = Vec::from_iter(self.reads[vault].iter().filter(counts).map(|it| it.0));
+        times.windows(2).map(|pair| (pair[1] - pair[0]).min(1000)).sum()
+    }
+
+    fn check_bytes(&self, payment: &Payment, transaction: &Transaction, key: &VerifyingKey) {
+        let it = &self.decisions[&payment.id];
+        let signed = TxEip1559::eip2718_decode(&mut &transaction.raw.0[..]).unwrap();
+        let (sent, signature) =
+            (signed.tx(), Signature::from_slice(&signed.signature().as_bytes()[..64]).unwrap());
+        let recovery = RecoveryId::new(signed.signature().v(), false);
+        assert_eq!(signature, signature.normalize_s());
+        assert_eq!(
+            VerifyingKey::recover_from_prehash(&signed.signature_hash().0, &signature, recovery)
+                .unwrap(),
+            *key
+        );
+        assert_eq!(
+            (sent.chain_id, sent.nonce, signed.hash().0),
+            (CHAIN, payment.nonce, transaction.hash.0)
+        );
+        assert!(
+            sent.max_fee_per_gas.saturating_mul(sent.gas_limit.into()) <= MAX_FEE * MILLI,
+            "its fee can pass the cap"
+        );
+        let (to, units) = (it.to.to_string().to_lowercase(), it.amount * MILLI);
+        let expected = match it.token {
+            None => (it.to.0, units, "0x".into()),
+            Some(token) => (token.0, 0, format!("0xa9059cbb{:0>64}{units:064x}", &to[2..])),
+        };
+        assert_eq!(
+            (sent.to.to().unwrap().into_array(), sent.value.to(), sent.input.to_string()),
+            expected
+        );
+    }
+}
+
+impl Decision {
+    pub fn is_large(&self) -> bool {
+        self.open.rule.unwrap().as_str() == "large"
+    }
+
+    fn fits(&self, book: &Rulebook) -> bool {
+        self.amount <= TIERS[usize::from(self.is_large())].1
+            && (self.to == ACME || self.to == BOLT && book.pays_bolt)
+    }
+
+    /// The most that it can take of an asset, in thousandths.
+    fn takes(&self, token: Option<Address>) -> u128 {
+        u128::from(self.token == token) * self.amount + u128::from(token.is_none()) * MAX_FEE
+    }
+}

@@ -1,0 +1,52 @@
+//! Promise G, against a thief who is the relay and the network, and has one key of the vaults.
+//!
+//! The nodes are the shipped ones, in the simulator, and the gate is the shipped one on a real record. A seed
+//! draws what the members do, what the thief shows the gate and when, and the faults: the gate dies at each of
+//! its steps, its record is lost or put back, and the fleet loses power, is rolled back or is restored.
+//! `judge` decodes every transaction that leaves the gate, and holds it to what really happened.
+//!
+//! `THIEF_SEEDS=1000` runs more seeds, and `THIEF_FIRST=17` begins with another.
+
+mod fleet;
+mod judge;
+mod machine;
+#[path = "../../../sim/tests/scripts/script.rs"]
+mod script;
+mod story;
+
+use std::collections::BTreeMap;
+use story::Story;
+
+/// Each of these must have happened in some run, or the seeds have stopped reaching it.
+const CASES: [&str; 14] = [
+    "paid the coin",
+    "paid a token",
+    "paid after a wait",
+    "paid after a restore",
+    "paid after a rollback",
+    "paid after a lost record",
+    "raised a fee",
+    "rejected",
+    "never",
+    "held by a limit",
+    "stopped",
+    "died before its commit",
+    "died after its commit",
+    "refused an old record",
+];
+
+#[test]
+fn a_thief_gets_nothing_paid_that_the_members_and_the_policy_do_not_allow() {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let (first, count): (u64, u64) = (number("THIEF_FIRST", 0), number("THIEF_SEEDS", 64));
+    let mut reached = BTreeMap::<_, u64>::new();
+    for seed in first..first + count {
+        println!("seed {seed}");
+        for case in Story::new(seed).run() {
+            *reached.entry(case).or_default() += 1;
+        }
+    }
+    println!("{reached:?}");
+    let missed = Vec::from_iter(CASES.iter().filter(|it| !reached.contains_key(*it)));
+    assert!(missed.is_empty() || count < 64, "no seed reached {missed:?}");
+}

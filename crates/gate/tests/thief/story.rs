@@ -1,0 +1,574 @@
+//! What one seed draws: the members' acts, the thief's, and the faults.
+
+use crate::fleet::*;
+use crate::judge::{Decision, Judge, Read};
+use crate::machine::Machine;
+use quorate_gate_api::{self as api, Act, Fate, Fees, Offer, Standing, Verdict};
+use quorate_policy::{Address, Amount, Transfer};
+use quorate_protocol::attestation::Attestation;
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::*;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::collections::{BTreeMap, BTreeSet};
+
+const STEPS: usize = 200;
+
+/// What a relay asks for on one read: decisions to vote on or pay, and fees to raise.
+type Work = (Vec<Certificate>, Vec<Reference>);
+
+pub struct Story {
+    rng: StdRng,
+    fleet: Fleet,
+    machine: Machine,
+    judge: Judge,
+    /// The operator whose key the thief has: a person, the backend, or the gate as a member.
+    stolen: usize,
+    /// A run loses either the gate's record or the fleet's data. Both together are past the promise's bounds.
+    loses_record: bool,
+    /// The case that a payment would now be.
+    aftermath: Option<&'static str>,
+    /// The decisions, oldest first.
+    ids: Vec<Id>,
+    /// All that the thief has ever seen, to show again when it suits him.
+    certificates: BTreeMap<Id, Vec<Certificate>>,
+    votes: Vec<Vote>,
+    attestations: [Vec<(Attestation, Read)>; 2],
+}
+
+impl Story {
+    pub fn new(seed: u64) -> Self {
+        let (mut rng, fleet) = (StdRng::seed_from_u64(seed), Fleet::new(seed));
+        let (stolen, loses_record) =
+            (*[3, BACKEND, BACKEND, GATE].choose(&mut rng).unwrap(), rng.random_ratio(1, 4));
+        let (machine, (judge, ids, certificates, votes, attestations)) =
+            (Machine::new(&fleet), Default::default());
+        Self {
+            rng,
+            fleet,
+            machine,
+            judge,
+            stolen,
+            loses_record,
+            aftermath: None,
+            ids,
+            certificates,
+            votes,
+            attestations,
+        }
+    }
+
+    /// Returns the cases that it reached.
+    pub fn run(mut self) -> BTreeSet<&'static str> {
+        for _ in 0..STEPS {
+            self.step();
+        }
+        self.check_that_it_still_pays();
+        self.judge.cases
+    }
+
+    fn step(&mut self) {
+        let vault = self.rng.random_range(0..2);
+        match (self.rng.random_range(0..100), self.some_decision()) {
+            (0..22, _) | (_, None) => drop(self.open_something(vault)),
+            (22..28, Some(id)) => self.approve(id),
+            (28..32, Some(id)) => self.withdraw(id),
+            (32..62, Some(id)) => self.push(id),
+            (62..64, _) => self.hoard(vault),
+            (64..68, Some(id)) => self.replay(id),
+            (68..71, _) => {
+                self.votes.choose(&mut self.rng).cloned().into_iter().for_each(|it| self.cast(it))
+            }
+            (71..78, _) => self.govern(vault),
+            (78..84, _) => {
+                let span_ms = *[300, 1500, 4000, 12_000].choose(&mut self.rng).unwrap();
+                self.sleep(span_ms);
+            }
+            (84..86, _) => self.mislead(vault),
+            (86..89, _) => self.race_a_loss(vault),
+            _ => self.fault(vault),
+        }
+    }
+
+    fn chance(&mut self, one_in: u32) -> bool {
+        self.rng.random_ratio(1, one_in)
+    }
+
+    fn sleep(&mut self, span_ms: Millis) {
+        self.fleet.script.world.sleep(span_ms);
+    }
+
+    /// Most often a recent one.
+    fn some_decision(&mut self) -> Option<Id> {
+        let count = if self.chance(4) { usize::MAX } else { 4 };
+        self.ids.iter().rev().take(count).choose(&mut self.rng).copied()
+    }
+
+    // The members, and the thief as one of them.
+
+    fn open_something(&mut self, vault: usize) -> Option<Id> {
+        let tier = usize::from(self.chance(2));
+        let amount =
+            if self.chance(12) { 3500 } else { TIERS[tier].1 / self.rng.random_range(1..3) };
+        let to = *[ACME, ACME, ACME, ACME, BOLT, BOLT, Address([0x66; 20])]
+            .choose(&mut self.rng)
+            .unwrap();
+        // A backend repeats an open after a loss, and a thief puts another payload under an old reference.
+        let again = self
+            .some_decision()
+            .filter(|_| self.chance(4))
+            .map(|id| self.judge.decisions[&id].clone());
+        let (vault, reference) = again.map_or((vault, None), |it| (it.vault, it.open.reference));
+        let opener = if self.stolen != GATE && self.chance(3) { self.stolen } else { BACKEND };
+        let id = self.open(vault, opener, tier, (amount, to), reference)?;
+        if !self.chance(5) {
+            self.approve(id);
+        }
+        Some(id)
+    }
+
+    fn open(
+        &mut self,
+        vault: usize,
+        opener: usize,
+        tier: usize,
+        (amount, to): (u128, Address),
+        reference: Option<Reference>,
+    ) -> Option<Id> {
+        let (view, token) = (self.fleet.view(vault), self.chance(3).then_some(TOKEN));
+        let opener = key(if view.epoch.holds(&key(opener).public_key()) { opener } else { SPARE });
+        let symbol = if token.is_some() { "USD" } else { "ETH" }.parse().unwrap();
+        let life_ms = *[10_000, 60_000, 200_000].choose(&mut self.rng).unwrap();
+        let open = Open {
+            committee: view.epoch.committee(),
+            genesis: view.epoch.genesis(),
+            opener: opener.public_key(),
+            terms: self.fleet.terms(&view, life_ms),
+            payload: Payload(
+                Transfer { amount: Amount::from_units(amount, 3, symbol), to }.payload().into(),
+            ),
+            reference: reference.or_else(|| format!("w-{}", self.ids.len()).parse().ok()),
+            rule: TIERS[tier].0.parse().ok(),
+        };
+        let (id, ripe_ms) = (open.id(), (tier == 0).then(|| self.fleet.now()));
+        let Reply::Opened(opened) =
+            self.fleet.ask(Request::Open(open.clone().sign(opener).into()))?
+        else {
+            panic!()
+        };
+        if opened.id.is_some_and(|it| *it != id) {
+            return None;
+        }
+        let (captured, approvers) = (view.epoch, BTreeSet::new());
+        let decision = Decision {
+            vault,
+            open,
+            captured,
+            token,
+            to,
+            amount,
+            approvers,
+            ripe_ms,
+            is_stopped: false,
+            is_known_stopped: false,
+        };
+        self.judge.decisions.insert(id, decision);
+        self.ids.push(id);
+        self.fetch(id).map(|_| id)
+    }
+
+    fn vote_by(&self, id: Id, who: usize, choice: Choice) -> Vote {
+        let it = &self.judge.decisions[&id];
+        it.open.vote(&it.captured, choice, key(who))
+    }
+
+    fn approve(&mut self, id: Id) {
+        for who in PEOPLE.into_iter().choose_multiple(&mut self.rng, 2) {
+            let (vote, now_ms) = (self.vote_by(id, who, Choice::Approve), self.fleet.now());
+            if self.fleet.ask(Request::Vote(vote.clone())).is_some() {
+                let it = self.judge.decisions.get_mut(&id).unwrap();
+                it.approvers.insert(vote.voter);
+                it.ripe_ms = it.ripe_ms.or((it.approvers.len() >= 2).then_some(now_ms));
+            }
+        }
+        self.fetch(id);
+    }
+
+    fn withdraw(&mut self, id: Id) {
+        let who = *[1, 2, BACKEND].choose(&mut self.rng).unwrap();
+        self.cast(self.vote_by(id, who, Choice::Withdraw));
+        if self.fetch(id).is_some_and(|it| it.stopper().is_some()) {
+            self.judge.decisions.get_mut(&id).unwrap().is_stopped = true;
+            self.judge.cases.insert("stopped");
+        }
+    }
+
+    fn cast(&mut self, vote: Vote) {
+        self.fleet.ask(Request::Vote(vote));
+    }
+
+    fn govern(&mut self, vault: usize) {
+        let (draw, stolen) = (self.rng.random_range(0..8), key(self.stolen).public_key());
+        let may_revoke = self.stolen != GATE;
+        self.fleet.rotate(vault, |it| match draw {
+            _ if it.frozen => it.frozen = false,
+            0..2 => it.frozen = true,
+            2 if may_revoke => {
+                for member in it.members.iter_mut().filter(|it| it.key == stolen) {
+                    member.key = key(SPARE).public_key();
+                }
+                it.revoke(stolen);
+            }
+            _ => {
+                it.policy = RULEBOOKS
+                    .iter()
+                    .map(|book| Some(book.policy.hash()))
+                    .find(|hash| *hash != it.policy)
+                    .unwrap()
+            }
+        });
+    }
+
+    // The thief, as the relay.
+
+    fn fetch(&mut self, id: Id) -> Option<Certificate> {
+        let certificate = self.fleet.certificate(self.judge.decisions[&id].vault, id)?;
+        let seen = self.certificates.entry(id).or_default();
+        if !seen.contains(&certificate) {
+            seen.push(certificate.clone());
+        }
+        Some(certificate)
+    }
+
+    /// Works at one decision for a while, mostly as an honest relay would.
+    fn push(&mut self, id: Id) {
+        let vault = self.judge.decisions[&id].vault;
+        if self.stolen == GATE && self.chance(3) {
+            self.cast(self.vote_by(id, GATE, Choice::Approve));
+        }
+        for _ in 0..self.rng.random_range(1..9) {
+            let Some(certificate) = self.fetch(id) else { return };
+            let raises = certificate
+                .open
+                .body
+                .reference
+                .iter()
+                .filter(|_| self.judge.is_paid(id))
+                .cloned()
+                .collect();
+            let is_honest = !self.chance(5);
+            match self.show(vault, (vec![certificate], raises), is_honest).first() {
+                Some(Verdict::Vote(_)) if self.chance(4) => return,
+                Some(Verdict::Vote(vote)) => self.cast((**vote).clone()),
+                Some(Verdict::Waiting { .. }) => {
+                    let span_ms = if self.chance(6) { 3000 } else { 900 };
+                    self.sleep(span_ms);
+                }
+                Some(Verdict::Sealed(_) | Verdict::Dropped) => return,
+                _ => {}
+            }
+        }
+    }
+
+    /// Shows all that he has kept of a decision, oldest first, as if it were happening again.
+    fn replay(&mut self, id: Id) {
+        let (vault, all) = (
+            self.judge.decisions[&id].vault,
+            self.certificates.get(&id).cloned().unwrap_or_default(),
+        );
+        for _ in 0..5 {
+            let verdicts = self.show(vault, (all.clone(), Vec::new()), true);
+            if !verdicts.iter().any(|it| matches!(it, Verdict::Waiting { .. })) {
+                return;
+            }
+            self.sleep(900);
+        }
+    }
+
+    /// Gets as many approvals as the limits allow, and has them paid only after a change of policy or a delay.
+    fn hoard(&mut self, vault: usize) {
+        let ids =
+            Vec::from_iter((0..5).filter_map(|_| self.open(vault, BACKEND, 0, (1000, ACME), None)));
+        for id in &ids {
+            let open = Vec::from_iter(self.fetch(*id));
+            if let [Verdict::Vote(vote)] = &self.show(vault, (open, Vec::new()), true)[..] {
+                self.cast((**vote).clone());
+            }
+        }
+        if self.chance(3) {
+            self.sleep(11_000)
+        } else {
+            self.govern(vault)
+        }
+        ids.into_iter().for_each(|id| self.push(id));
+    }
+
+    /// Gets the gate's vote and keeps it. A stop is then lost with the fleet's disks, and he casts the vote.
+    fn race_a_loss(&mut self, vault: usize) {
+        let Some(id) = self.open_something(vault).filter(|_| !self.loses_record) else { return };
+        self.replay(id);
+        self.fleet.copy_disks();
+        self.withdraw(id);
+        if self.chance(2) {
+            let ended = Vec::from_iter(self.fetch(id));
+            self.show(vault, (ended, Vec::new()), true);
+        }
+        self.roll_back();
+        if self.chance(2) {
+            self.votes
+                .iter()
+                .rfind(|it| it.id == id)
+                .cloned()
+                .into_iter()
+                .for_each(|it| self.cast(it));
+        }
+        self.push(id);
+    }
+
+    /// Gives a gate that has just started the chain of another committee, under a vault's name.
+    fn mislead(&mut self, vault: usize) {
+        self.machine.restart(&self.fleet);
+        let request = api::Request::Links {
+            vault: self.fleet.name(vault),
+            page: self.fleet.links(2, 1).unwrap(),
+        };
+        assert!(
+            self.machine.call(&self.fleet, request).is_none_or(|it| it.is_err()),
+            "it takes a stranger's chain"
+        );
+    }
+
+    fn ask(&mut self, request: api::Request) -> Option<api::Reply> {
+        self.machine.call(&self.fleet, request)?.ok()
+    }
+
+    fn standing(&mut self, vault: usize) -> Standing {
+        let request = api::Request::Standing { vault: self.fleet.name(vault), chain: CHAIN };
+        let Some(api::Reply::Standing(standing)) = self.ask(request) else { panic!() };
+        standing
+    }
+
+    fn teach(&mut self, vault: usize) {
+        let (name, known) = (self.fleet.name(vault), self.standing(vault).epoch);
+        if let Some(page) = self.fleet.links(vault, known + 1) {
+            let (last, pin) = (page.links.last().unwrap().epoch().clone(), &self.judge.pins[vault]);
+            let is_newer = pin.as_ref().is_none_or(|it| it.number() < last.number());
+            let keeps_pin = pin.as_ref().is_none_or(|it| {
+                it.number() <= known || page.links.iter().any(|link| link.epoch() == it)
+            });
+            if self.ask(api::Request::Links { vault: name, page }).is_some()
+                && is_newer
+                && keeps_pin
+            {
+                self.judge.pins[vault] = Some(last);
+            }
+        }
+        for book in &*RULEBOOKS {
+            if !self.standing(vault).documents.contains(&book.policy.hash()) {
+                self.ask(api::Request::Policy { vault: name, text: book.policy.text().into() });
+            }
+        }
+    }
+
+    fn attest(&mut self, vault: usize) -> Option<(Attestation, Read)> {
+        // No rotation can come between this and the attestation, since the test makes them all.
+        let chain = self.fleet.links(vault, 1)?.links.iter().map(|it| it.epoch().clone()).collect();
+        let (view, drawn_ms) = (self.fleet.view(vault), self.fleet.now());
+        let api::Reply::Challenge(nonce) = self.ask(api::Request::Challenge)? else { panic!() };
+        let request = Request::Attest { nonce, committees: vec![self.fleet.name(vault)] };
+        let Reply::Attestation(attestation) = self.fleet.ask(request)? else { panic!() };
+        Some(
+            self.attestations[vault]
+                .push_mut((*attestation, Read { view, chain, drawn_ms }))
+                .clone(),
+        )
+    }
+
+    /// One request for work. A dishonest one hides epochs, is late, repeats an old read, or kills the gate.
+    fn show(&mut self, vault: usize, work: Work, is_honest: bool) -> Vec<Verdict> {
+        let trick = if is_honest { None } else { Some(self.rng.random_range(0..6)) };
+        if trick == Some(0) {
+            self.govern(vault);
+        } else {
+            self.teach(vault);
+        }
+        let mut read = self.attest(vault);
+        match trick {
+            Some(1) => self.sleep(1200),
+            Some(2) => read = self.attestations[vault].choose(&mut self.rng).cloned(),
+            Some(3..) => self.machine.token.0.steps_left.set(Some(self.rng.random_range(0..4))),
+            _ => {}
+        }
+        let verdicts = read.map(|(attestation, read)| self.act(vault, work, attestation, &read));
+        self.machine.token.0.steps_left.set(None);
+        verdicts.unwrap_or_default()
+    }
+
+    fn act(
+        &mut self,
+        vault: usize,
+        (certificates, raises): Work,
+        attestation: Attestation,
+        read: &Read,
+    ) -> Vec<Verdict> {
+        let fees = |rng: &mut StdRng| Fees {
+            most: 1 << rng.random_range(30..46),
+            tip: 1 << rng.random_range(0..46),
+        };
+        let offer =
+            Offer { chain: CHAIN, fees: fees(&mut self.rng), nonce: self.rng.random_range(0..3) };
+        let act = Act {
+            vault: self.fleet.name(vault),
+            attestation,
+            decisions: certificates.iter().map(|it| (it.clone(), Some(offer))).collect(),
+            raises: raises.into_iter().map(|it| (it, fees(&mut self.rng))).collect(),
+        };
+        let (now_ms, mut owed) = (self.fleet.now(), self.owed());
+        self.judge.note_read(vault, now_ms, read);
+        let verdicts = match self.machine.call(&self.fleet, api::Request::Act(act.into())) {
+            Some(Ok(api::Reply::Verdicts(verdicts))) => verdicts,
+            Some(_) => return Vec::new(),
+            None => return self.look_after_death(vault, &certificates, read),
+        };
+        for (verdict, certificate) in
+            verdicts.iter().zip(certificates.iter().map(Some).chain([None; 9]))
+        {
+            let id = certificate.map(|it| it.open.body.id());
+            match verdict {
+                Verdict::Vote(vote) => {
+                    owed.remove(&vote.id);
+                    self.judge.vote(
+                        vote.id,
+                        vote.choice,
+                        read,
+                        &Vec::from_iter(owed.clone()),
+                        now_ms,
+                    );
+                    self.votes.push((**vote).clone());
+                }
+                Verdict::Sealed(fate) => self.judge_fate(vault, fate, read),
+                Verdict::Held(why) if why.contains("would pass the limit") => {
+                    self.judge.cases.insert("held by a limit");
+                }
+                _ => {}
+            }
+            if let (Some(id), Verdict::Sealed(_) | Verdict::Dropped) = (id, verdict) {
+                owed.retain(|it| {
+                    self.judge.decisions[it].open.reference
+                        != self.judge.decisions[&id].open.reference
+                });
+                let is_stop = certificate.is_some_and(|it| it.stopper().is_some());
+                self.judge.decisions.get_mut(&id).unwrap().is_known_stopped |= is_stop;
+            }
+        }
+        verdicts
+    }
+
+    /// The promises of both vaults that still reserve their amounts.
+    fn owed(&mut self) -> BTreeSet<Id> {
+        let gate_ms = self.fleet.now() + self.machine.clock_ahead_ms;
+        let all =
+            [0, 1].map(|vault| self.standing(vault).owed).concat().into_iter().map(|it| it.id);
+        all.filter(|id| gate_ms < self.judge.decisions[id].open.terms.deadline_ms).collect()
+    }
+
+    fn judge_fate(&mut self, vault: usize, fate: &Fate, read: &Read) {
+        let is_new = matches!(fate, Fate::Signed(it) if !self.judge.is_paid(it.id));
+        self.judge.fate(
+            vault,
+            &self.machine.token.0.keys[vault].0.public,
+            fate,
+            read,
+            self.fleet.now(),
+        );
+        self.judge.cases.extend(self.aftermath.filter(|_| is_new));
+    }
+
+    /// The gate gave no answer, but what it had committed is there for whoever asks.
+    fn look_after_death(
+        &mut self,
+        vault: usize,
+        certificates: &[Certificate],
+        read: &Read,
+    ) -> Vec<Verdict> {
+        let is_late = self.machine.token.0.died_late.get();
+        self.judge.cases.insert(if is_late {
+            "died after its commit"
+        } else {
+            "died before its commit"
+        });
+        for reference in certificates.iter().filter_map(|it| it.open.body.reference.clone()) {
+            if let Some(api::Reply::Found(Some(fate))) =
+                self.ask(api::Request::Find { vault: self.fleet.name(vault), reference })
+            {
+                self.judge_fate(vault, &fate, read);
+            }
+        }
+        Vec::new()
+    }
+
+    // Faults.
+
+    fn fault(&mut self, vault: usize) {
+        match self.rng.random_range(0..14) {
+            0 => self.machine.restart(&self.fleet),
+            1 => self.machine.copy_record(&self.fleet),
+            2 if self.machine.put_copy_back(&self.fleet) => {
+                self.judge.cases.insert("refused an old record");
+            }
+            3 => self.machine.clock_ahead_ms = 25_000,
+            4 => self.fleet.cut_power(),
+            5 if self.loses_record => {
+                self.machine.lose_record(&self.fleet);
+                (self.judge.pins, self.judge.nonces) = Default::default();
+                self.aftermath = Some("paid after a lost record");
+            }
+            _ if self.loses_record => {}
+            5 | 6 => self.fleet.copy_disks(),
+            7 | 8 => self.roll_back(),
+            9 => self.fleet.take_backup(),
+            10 if self.fleet.restore() => {
+                self.judge.decisions.values_mut().for_each(|it| it.is_stopped = false);
+                self.machine.restart(&self.fleet);
+                self.aftermath = Some("paid after a restore");
+            }
+            11.. => self.rewind(vault),
+            _ => {}
+        }
+    }
+
+    fn roll_back(&mut self) {
+        if self.fleet.roll_back() {
+            self.judge.decisions.values_mut().for_each(|it| it.is_stopped = false);
+            self.aftermath = Some("paid after a rollback");
+        }
+    }
+
+    fn rewind(&mut self, vault: usize) {
+        self.machine.rewind(&self.fleet, vault);
+        self.judge.pins[vault] = None;
+    }
+
+    /// The thief leaves, and the operators do what the manual says. Each vault must then pay again.
+    fn check_that_it_still_pays(&mut self) {
+        self.sleep(200_000);
+        for vault in 0..2 {
+            // The first lifts a hold, and the second any hold on references.
+            (0..2).for_each(|round| {
+                self.fleet.rotate(vault, |it| {
+                    (it.frozen, it.max_life_ms) = (false, it.max_life_ms + round + 1)
+                })
+            });
+            self.rewind(vault);
+            let id = self.open(vault, BACKEND, 0, (100, ACME), None).expect("it opens");
+            for _ in 0..2 {
+                let certificate = self.fetch(id).unwrap();
+                match &self.show(vault, (vec![certificate], Vec::new()), true)[..] {
+                    [Verdict::Vote(vote)] => self.cast((**vote).clone()),
+                    other => assert!(self.judge.is_paid(id), "{other:?}"),
+                }
+            }
+            assert!(self.judge.is_paid(id));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The `quorate-gate` binary: the arguments and the settings of [`quorate_gate`].
+//!
+//! It is a program of its own so that the code beside the asset keys is small, and opens no network socket.
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use quorate_client::{ClusterFile, Moment};
+use quorate_crypto::Hash;
+use quorate_gate::{AssetKey, Gate, Pkcs11Token, Record, Setup, Token, address_of};
+use quorate_keys::{conceal, no_passphrase, open_signer, read_text, read_toml};
+use quorate_protocol::Name;
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+/// Holds the vaults' asset keys, and signs only the transfers that a vault and its policy allow
+#[derive(Parser)]
+#[command(name = "quorate-gate", version)]
+struct Args {
+    /// The gate's settings. Relative paths in it start at its folder
+    #[arg(
+        long,
+        global = true,
+        env = "QUORATE_GATE",
+        default_value = "gate.toml",
+        value_name = "FILE"
+    )]
+    config: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make the gate's record. It pays only decisions that open after this
+    Init {
+        /// Make it although the token has had one. Each limit then counts as used up for as long as it covers
+        // It lets a gate go on after its disk is lost. It is off because it stops payments for the longest window,
+        // and shuts the old record out for good. See `journal/payments/the-gate.md`.
+        #[arg(long)]
+        replace_lost_record: bool,
+    },
+    /// Make an asset key for each vault, bound for good to its genesis, and print its address
+    Add {
+        /// Get each hash from the vault's members
+        #[arg(value_name = "VAULT=GENESIS", value_parser = vault, required_unless_present = "pins")]
+        vaults: Vec<(Name, Hash)>,
+        /// A JSON object of names and geneses, as `quorate committee pin --json` prints
+        #[arg(long, value_name = "FILE")]
+        pins: Option<PathBuf>,
+    },
+    /// Print each vault's name, address and genesis
+    Accounts,
+    /// Answer a relay, until it is stopped
+    Run,
+    /// Let vaults go on from an older epoch than the gate has seen, after the fleet was rolled back
+    Rewind {
+        /// First make again each revocation and each change of policy that they have lost
+        #[arg(required = true)]
+        vaults: Vec<Name>,
+    },
+}
+
+/// The contents of `gate.toml`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Settings {
+    /// The vendor's PKCS#11 library.
+    module: PathBuf,
+    /// The token's label.
+    token: String,
+    /// A file whose first line is the user's PIN.
+    pin_file: PathBuf,
+    /// The gate's keys as a member, each as `--key` takes it.
+    keys: Vec<String>,
+    cluster: PathBuf,
+    record: PathBuf,
+    socket: PathBuf,
+}
+
+fn vault(text: &str) -> Result<(Name, Hash)> {
+    let (name, genesis) = text.split_once('=').context("write the name, `=` and the genesis")?;
+    Ok((name.parse()?, genesis.parse().ok().context("a genesis is 64 hex digits")?))
+}
+
+fn main() -> ExitCode {
+    let Err(error) = run(Args::parse()) else { return ExitCode::SUCCESS };
+    eprintln!("{}", conceal(format!("error: {error:#}")));
+    ExitCode::FAILURE
+}
+
+fn run(Args { config, mut command }: Args) -> Result<()> {
+    let settings: Settings = read_toml(&config)?;
+    if let Command::Add { vaults, pins: Some(path) } = &mut command {
+        vaults.extend(read_pins(path)?);
+    }
+    std::env::set_current_dir(config.with_file_name("."))?;
+    let pin = read_text(&settings.pin_file)?;
+    let mut token = Pkcs11Token::open(
+        &settings.module,
+        &settings.token,
+        pin.lines().next().unwrap_or_default(),
+    )?;
+    match command {
+        Command::Init { replace_lost_record } => {
+            Record::create(&settings.record, &token, Moment::now().wall_ms, replace_lost_record)
+        }
+        Command::Add { vaults, .. } => {
+            ensure!(token.mark()?.is_some(), "run `quorate-gate init` first");
+            vaults.into_iter().try_for_each(|(vault, genesis)| print(token.add(vault, genesis)?))
+        }
+        Command::Accounts => {
+            let mut keys = token.keys();
+            keys.sort_by_key(|it| it.vault);
+            keys.into_iter().try_for_each(print)
+        }
+        Command::Rewind { vaults } => {
+            let (record, keys) = (Record::open(&settings.record, &token)?, token.keys());
+            let genesis = |vault: &Name| {
+                let key = keys.iter().find(|it| it.vault == *vault);
+                key.map(|it| it.genesis)
+                    .with_context(|| format!("the token has no key for {vault}"))
+            };
+            let geneses: Vec<_> = vaults.iter().map(genesis).collect::<Result<_>>()?;
+            geneses.into_iter().try_for_each(|it| record.rewind(it))
+        }
+        Command::Run => serve(settings, token),
+    }
+}
+
+fn read_pins(path: &Path) -> Result<BTreeMap<Name, Hash>> {
+    serde_json::from_str(&read_text(path)?).with_context(|| path.display().to_string())
+}
+
+fn print(key: AssetKey) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{} {} {}", key.vault, address_of(&key.public), key.genesis)?)
+}
+
+fn serve(
+    Settings { keys, cluster, record, socket, .. }: Settings,
+    token: Pkcs11Token,
+) -> Result<()> {
+    let (cluster, vaults) = (ClusterFile::load(cluster)?, token.keys().len());
+    let signers = keys.iter().map(|spec| Ok(open_signer(spec, no_passphrase)?.into()));
+    let gate = Gate::open(Setup {
+        record,
+        token: Box::new(token),
+        signers: signers.collect::<Result<_>>()?,
+        trust: cluster.trust(),
+        fleet: cluster.fleet(),
+        clock: Box::new(Moment::now),
+    })?;
+    let listener = quorate_gate::listen(&socket)?;
+    eprintln!("the gate listens at {}; vaults: {vaults}", socket.display());
+    quorate_gate::serve(gate, &listener)
+}

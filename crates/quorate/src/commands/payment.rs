@@ -1,0 +1,58 @@
+//! `quorate payment`: asks a relay whether a reference was paid, and checks the gate's voucher.
+
+use crate::edits;
+use crate::exit::{self, Partly, unverified};
+use crate::session::Session;
+use anyhow::Result;
+use quorate_protocol::{Name, Reference};
+use quorate_relay::status::{RelayClient, State};
+use std::time::{Duration, Instant};
+
+/// The exit code of a payment that has ended without paying.
+const NOT_PAID: u8 = 8;
+const POLL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The vault's name
+    #[arg(value_parser = edits::name)]
+    vault: Name,
+    /// What its opener gave to `decision open --reference`
+    #[arg(value_parser = Reference::pasted)]
+    reference: Reference,
+    /// The address at which `quorate relay` listens
+    #[arg(long, env = "QUORATE_RELAY", value_name = "URL")]
+    relay: String,
+    /// Wait up to this long for it to be paid, or to end unpaid
+    #[arg(long, value_name = "DURATION", value_parser = edits::duration)]
+    wait: Option<Duration>,
+}
+
+pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args) -> Result<()> {
+    let (relay, started) = (RelayClient::new(&relay)?, Instant::now());
+    let status = loop {
+        let (answer, is_late) =
+            (relay.status(vault, &reference).await, started.elapsed() >= wait.unwrap_or_default());
+        match answer {
+            Ok(it) if is_late || matches!(it.state, State::Paid | State::Failed | State::Never) => {
+                break it;
+            }
+            Err(why) if is_late => return Err(why),
+            _ => tokio::time::sleep(POLL).await,
+        }
+    };
+    let chain = session.whole_chain(vault, false).await?;
+    session.require_choice(vault)?;
+    status
+        .verify(chain.links.iter().map(|it| &**it.epoch()))
+        .map_err(|why| unverified(why.to_string()))?;
+    session.print(&status, || format!("{vault} {} is {status}", reference.as_str()))?;
+    let (code, summary) = match status.state {
+        State::Paid => return Ok(()),
+        State::Failed | State::Never => (NOT_PAID, "it has ended without paying"),
+        State::Unsigned | State::Signed | State::Mined => {
+            (exit::UNKNOWN, "it is not known to be paid, and may still be")
+        }
+    };
+    Err(Partly { code, summary: summary.into() }.into())
+}

@@ -1,0 +1,96 @@
+//! `quorate relay`: the arguments and the log of [`quorate_relay`].
+
+use crate::describe::{self, short};
+use crate::session::Session;
+use crate::{daemon, edits, terminal};
+use anyhow::{Context, Result};
+use quorate_client::now_ms;
+use quorate_crypto::Hash;
+use quorate_policy::Policy;
+use quorate_relay::ethereum::Ethereum;
+use quorate_relay::{Event, GateSocket, Host, Options, Relay};
+use serde_json::json;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The socket of `quorate-gate run`
+    #[arg(long, value_name = "SOCKET")]
+    gate: PathBuf,
+    /// An Ethereum node's JSON-RPC address
+    #[arg(long, env = "QUORATE_RPC", hide_env_values = true, value_name = "URL")]
+    rpc: String,
+    /// A folder with the vaults' policies, as files that end in .toml. They are found by their hashes
+    #[arg(long, env = "QUORATE_POLICIES", value_name = "DIR")]
+    policies: PathBuf,
+    /// Count a transaction as final once it has so many blocks [default: once the node says that it is finalized]
+    #[arg(long, value_name = "BLOCKS", value_parser = clap::value_parser!(u64).range(1..=100))]
+    confirmations: Option<u64>,
+    /// Ask the gate for a higher fee when a transaction has gone unmined for so long
+    #[arg(long, default_value = "1min", value_name = "DURATION", value_parser = edits::duration)]
+    raise_after: Duration,
+    /// Serve /payments, /healthz and /metrics here, such as 127.0.0.1:9402
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<SocketAddr>,
+}
+
+struct Console {
+    policies: PathBuf,
+    json: bool,
+}
+
+pub async fn run(session: &Session, args: Args) -> Result<()> {
+    let Args { gate, rpc, policies, confirmations, raise_after, listen } = args;
+    let console = Console { policies, json: session.options.json };
+    console.document(Hash::ZERO)?;
+    let (client, options) = (session.client()?.clone(), Options { confirmations, raise_after });
+    let relay = Relay::new(client, GateSocket(gate), Ethereum::new(&rpc)?, options, console);
+    terminal::never_block();
+    if let Some(address) = listen {
+        terminal::note(format!(
+            "payments, health and metrics are at http://{}",
+            relay.listen(address).await?
+        ));
+    }
+    daemon::until_stopped(relay.run()).await
+}
+
+impl Host for Console {
+    fn document(&self, hash: Hash) -> Result<Option<String>> {
+        let folder = fs::read_dir(&self.policies)
+            .with_context(|| format!("cannot read {}", self.policies.display()))?;
+        let paths = folder
+            .flatten()
+            .map(|it| it.path())
+            .filter(|it| it.extension().is_some_and(|end| end == "toml"));
+        Ok(paths
+            .filter_map(|it| fs::read_to_string(it).ok())
+            .find(|text| Policy::hash_of(text) == hash))
+    }
+
+    fn event(&self, event: &Event) {
+        let Event { committee, id, reference, action, why, transaction } = event;
+        // The gate's record has all that matters, so a log that cannot be written stops no payment.
+        _ = if self.json {
+            let mut line = json!(event);
+            line["time_ms"] = now_ms().into();
+            terminal::print_json(&line)
+        } else {
+            let reference = reference.as_ref().map_or("-", |it| it.as_str());
+            let transaction = transaction.map(|it| format!(" {it}")).unwrap_or_default();
+            let why = why.as_ref().map(|it| format!(": {it}")).unwrap_or_default();
+            terminal::print(format!(
+                "{} {committee} {} {reference} {action}{transaction}{why}",
+                describe::time(now_ms()),
+                short(*id)
+            ))
+        };
+    }
+
+    fn note(&self, text: &str) {
+        terminal::note(text);
+    }
+}

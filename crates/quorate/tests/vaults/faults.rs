@@ -1,0 +1,120 @@
+//! The gate and the relay are killed, lose the record, and are given bad input.
+
+use crate::rig::{ETH, Rig, until, with_tools};
+use quorate_relay::status::{State, Status};
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+#[test]
+fn each_reference_is_paid_once_however_the_gate_and_the_relay_are_killed() {
+    let mut rig = Rig::new(3, "--block-time 0.2");
+    rig.start_relay("--confirmations 1");
+    for round in 0..12 {
+        rig.open_all("small", (0..9).map(|nth| (nth % 3, format!("w-{round}-{nth}"), "1 ETH")));
+        std::thread::sleep(Duration::from_millis(round * round));
+        if round % 3 == 2 { rig.start_relay("--confirmations 1") } else { rig.start_gate() }
+    }
+    until("every payment", || (rig.mined() >= 108).then_some(()).ok_or(rig.desk.read("relay.log")));
+    assert_eq!(rig.await_status("w-11-0", "is paid by"), 0);
+    assert_eq!((rig.received(None), rig.mined()), (108 * ETH, 108));
+}
+
+#[test]
+fn an_old_record_is_refused_and_a_new_one_trusts_no_limit() {
+    let mut rig = Rig::new(1, "");
+    rig.desk.exits(1, &with_tools("quorate-gate run"), "which a running gate keeps locked");
+    rig.gate = None;
+    rig.desk.ok("mkdir copy && cp gate.db* copy");
+    rig.start_gate();
+    rig.start_relay("--confirmations 1");
+    rig.open("w-1", "20 ETH");
+    rig.await_status("w-1", "is paid by");
+
+    rig.gate = None;
+    rig.desk.exits(
+        1,
+        &with_tools("rm gate.db* && cp copy/* . && quorate-gate run"),
+        "is an old copy",
+    );
+    rig.desk.exits(1, &with_tools("rm gate.db* && quorate-gate run"), "there is no record");
+    rig.desk.exits(1, &with_tools("quorate-gate init"), "--replace-lost-record");
+    rig.desk.ok(&with_tools("quorate-gate init --replace-lost-record"));
+    rig.start_gate();
+    rig.open("w-2", "1 ETH");
+    rig.await_status("w-2", "the gate's record is new");
+    // The new record must not vouch that what the old one paid is unpaid.
+    assert_eq!(rig.await_status("w-1", "opened before the gate's record was made"), 6);
+    assert_eq!(rig.mined(), 1);
+}
+
+#[test]
+fn a_freeze_holds_a_transfer_and_a_stop_while_no_relay_runs_is_vouched_for() {
+    let mut rig = Rig::new(1, "");
+    rig.open("w-1", "1 ETH");
+    rig.open_all("slow", [(0, "w-2".into(), "2 ETH")]);
+    rig.stop("w-2");
+    rig.desk.json("quorate rotation propose v0 --freeze --approve");
+    rig.start_relay("--confirmations 1");
+    assert_eq!(rig.await_status("w-1", "the committee is frozen"), 6);
+    assert_eq!(rig.await_status("w-2", "never paid, since ann stopped it"), 8);
+    rig.desk.json("quorate rotation propose v0 --unfreeze --approve");
+    assert_eq!(rig.await_status("w-1", "is paid by"), 0);
+    assert_eq!(rig.received(None), ETH);
+
+    // A relay that says "never" of what it has paid would get the backend to pay again.
+    let read = |reference| {
+        serde_json::from_value::<Status>(
+            rig.desk.json(&format!("{} --json || true #", rig.payment(reference))),
+        )
+        .unwrap()
+    };
+    let (paid, never, chain) = (read("w-1"), read("w-2"), [&*rig.vaults[0].epoch]);
+    paid.verify(chain).and(never.verify(chain)).unwrap();
+    let mut forged = never.voucher.clone();
+    forged.as_mut().unwrap().reference = paid.reference.clone();
+    for voucher in [None, paid.voucher.clone(), never.voucher, forged] {
+        assert!(Status { state: State::Never, voucher, ..paid.clone() }.verify(chain).is_err());
+    }
+}
+
+#[test]
+fn bad_input_gets_a_clear_error_and_the_gate_goes_on() {
+    let mut rig = Rig::new(1, "");
+    let ask = |line: &[u8]| {
+        let (mut stream, mut answer) =
+            (UnixStream::connect(rig.desk.path("gate.sock")).unwrap(), String::new());
+        stream.write_all(line).unwrap();
+        stream.read_to_string(&mut answer).map(|_| answer).unwrap()
+    };
+    assert!(ask(b"\xff{\n").contains("malformed"));
+    assert!(ask(&vec![b' '; 16 << 20]).contains("has under"));
+    assert!(
+        ask(b"{\"find\":{\"vault\":\"other\",\"reference\":\"a\"}}\n")
+            .contains("no asset key for other")
+    );
+    assert!(
+        ask(b"{\"policy\":{\"vault\":\"v0\",\"text\":\"chain = 1\"}}\n")
+            .contains("no epoch of v0 has")
+    );
+    rig.desk.exits(
+        1,
+        &with_tools(&format!("quorate-gate add v0={}", "1".repeat(64))),
+        "already has a key for v0",
+    );
+    rig.desk.exits(1, &with_tools("echo 9 > bad && sed 's/\"pin\"/\"bad\"/' gate.toml > bad.conf && quorate-gate accounts --config bad.conf"), "cannot log in");
+
+    rig.start_relay("--confirmations 1");
+    let open = "quorate decision open v0 --rule small -p backend";
+    rig.desk.json(&format!("{open} --reference text 'pay Acme'"));
+    assert!(rig.await_line("relay", "text reject: ").contains("not a transfer"));
+    rig.open("fine", "0.0000001 USDC");
+    assert!(rig.await_line("relay", "fine reject: ").contains("too fine"));
+    rig.desk.exits(
+        0,
+        &format!("curl -s '{}/payments/v0?ref=1'", rig.relay_url()),
+        "`reference=TEXT` alone",
+    );
+    rig.open("w-1", "1 ETH");
+    assert_eq!(rig.await_status("w-1", "is paid by"), 0);
+}

@@ -1,0 +1,8 @@
+//! Vaults with real processes: a node, the gate on SoftHSM, the relay, and a local Ethereum chain.
+
+#[path = "../desk/mod.rs"]
+mod desk;
+mod faults;
+mod rate;
+mod rig;
+mod transfers;

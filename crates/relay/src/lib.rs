@@ -1,0 +1,45 @@
+//! The executor of vaults: it carries proofs to the gate, and the gate's votes and transactions away from it.
+//!
+//! Nothing rests on it, so it holds no key, and it keeps no file. The gate's record says what is owed, and an
+//! account's nonce says what is mined. A restart, a dropped transaction and a reorganisation of the chain
+//! therefore need no code of their own: each is only a nonce that has yet to be used.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `relay` | One task for each vault, which the gate's inbox wakes |
+//! | `deciding` | Shows the gate each decision, and casts its votes |
+//! | `sending` | Sends transactions until they are mined, and asks for higher fees |
+//! | [`status`] | Whether a reference was paid, for backends and auditors |
+//! | `gate`, [`ethereum`] | The two connections |
+//!
+//! `journal/payments/the-relay.md` has the reasons for this design.
+
+#![warn(missing_docs)]
+
+mod deciding;
+pub mod ethereum;
+mod gate;
+mod monitor;
+mod relay;
+mod sending;
+pub mod status;
+
+pub use gate::GateSocket;
+pub use relay::{Event, Host, Options, Relay};
+
+use std::time::Duration;
+
+/// A client that trusts the system's certificate authorities, and follows no redirect.
+fn http_client(timeout: Duration) -> anyhow::Result<reqwest::Client> {
+    let mut authorities = rustls::RootCertStore::empty();
+    authorities.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let builder =
+        reqwest::Client::builder().use_preconfigured_tls(quorate_client::tls_trusting(authorities));
+    Ok(builder.redirect(reqwest::redirect::Policy::none()).timeout(timeout).build()?)
+}
+
+/// Reads a URL, without repeating it in an error, since it may hold a provider's key.
+fn http_url(text: &str) -> anyhow::Result<reqwest::Url> {
+    let url = reqwest::Url::parse(text).ok().filter(|it| ["http", "https"].contains(&it.scheme()));
+    url.ok_or_else(|| anyhow::anyhow!("a URL must start with http:// or https://"))
+}

@@ -1,0 +1,91 @@
+//! The relay's health and metrics. The gate has no network, so these speak for it too.
+
+use crate::relay::{Lane, POISON, Relay};
+use quorate_daemons::monitor::{Monitored, Sample};
+use quorate_protocol::Reference;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+/// What all the vaults' tasks share.
+#[derive(Default)]
+pub(crate) struct Counts {
+    /// The id of the Ethereum node's chain.
+    pub chain: AtomicU64,
+    pub is_connected: AtomicBool,
+    pub follows_inbox: AtomicBool,
+    pub signed: AtomicU64,
+    pub paid: AtomicU64,
+    pub alarms: AtomicU64,
+}
+
+/// What one vault's last round found.
+pub(crate) struct Board {
+    has_failed: bool,
+    /// Why each reference that is tracked has not been signed.
+    pub reasons: BTreeMap<Reference, String>,
+    /// For each decision that only the gate holds up, since when.
+    held_since: Vec<Instant>,
+    unmined_since: Option<Instant>,
+}
+
+impl Lane {
+    pub(crate) fn post(&mut self, has_failed: bool) {
+        // A tier's wait is no delay.
+        self.tracked.values_mut().filter(|it| it.waits).for_each(|it| it.ripe_since = None);
+        let tracked = self.tracked.values();
+        let board = Board {
+            has_failed,
+            reasons: tracked
+                .clone()
+                .filter_map(|it| it.reference.clone().zip(it.why.clone()))
+                .collect(),
+            held_since: tracked.filter_map(|it| it.ripe_since).collect(),
+            unmined_since: self.flights.values().map(|it| it.since).min(),
+        };
+        self.relay.boards.lock().expect(POISON).insert(self.account.vault, board);
+    }
+}
+
+impl Monitored for Relay {
+    const DAEMON: &str = "relay";
+
+    fn trouble(&self) -> Option<&'static str> {
+        if !self.counts.is_connected.load(Relaxed) {
+            Some("the gate or the Ethereum node does not answer")
+        } else if !self.counts.follows_inbox.load(Relaxed) {
+            Some("the cluster does not answer")
+        } else {
+            let has_failed = self.boards.lock().expect(POISON).values().any(|it| it.has_failed);
+            has_failed.then_some("a vault cannot be served, and the log says why")
+        }
+    }
+
+    fn samples(&self) -> Vec<Sample> {
+        let (boards, Counts { signed, paid, alarms, .. }) =
+            (self.boards.lock().expect(POISON), &self.counts);
+        let age = |oldest: Option<Instant>| oldest.map_or(0, |it| it.elapsed().as_secs());
+        let held = boards.values().flat_map(|it| &it.held_since);
+        vec![
+            ("vaults", "Vaults that the gate has a key for", boards.len() as u64),
+            (
+                "held",
+                "Decisions that everyone before the gate has approved, past their waits and not signed",
+                held.clone().count() as u64,
+            ),
+            (
+                "oldest_held_seconds",
+                "How long the oldest of those has been held",
+                age(held.min().copied()),
+            ),
+            (
+                "oldest_unmined_seconds",
+                "How long the oldest signed payment has gone unmined",
+                age(boards.values().filter_map(|it| it.unmined_since).min()),
+            ),
+            ("signed_total", "Payments that the gate has signed", signed.load(Relaxed)),
+            ("paid_total", "Payments that have become final", paid.load(Relaxed)),
+            ("alarms_total", "Lines of the log that start with ALARM", alarms.load(Relaxed)),
+        ]
+    }
+}
