@@ -73,6 +73,8 @@ impl Task {
 pub struct Flight {
     pub task: Task,
     due: Micros,
+    /// When it could first have left. That is after `due` if it had to wait for an answer.
+    ready: Micros,
     sent: Micros,
     observed: Sent,
     /// An earlier send has had no answer, and may yet take effect.
@@ -89,6 +91,7 @@ impl Lane<'_> {
         let tag = self.flights.insert(Flight {
             task,
             due,
+            ready: due,
             sent: 0,
             observed: Sent::default(),
             is_in_doubt: false,
@@ -137,10 +140,10 @@ impl Lane<'_> {
         let mut submissions = Vec::with_capacity(self.outbox.len());
         let (mut unsigned, mut signatures) = (Vec::with_capacity(self.outbox.len()), 0);
         for tag in std::mem::take(&mut self.outbox) {
-            let Flight { task, due, sent, kind, via, .. } = self.flights[tag];
+            let Flight { task, ready, sent, kind, via, .. } = self.flights[tag];
             self.flights[tag].sent = self.now;
             if sent == 0 && kind.is_some() {
-                self.leaving.push(due);
+                self.leaving.push(ready);
                 signatures += u64::from(kind != Some(Kind::Read));
             }
             let request = self.build(task);
@@ -271,9 +274,15 @@ impl Lane<'_> {
 
     pub fn handle_answers(&mut self, answers: Vec<Finished>) -> Result<()> {
         self.warm(answers.iter().filter_map(|it| self.flights[it.tag as usize].task.slot()));
+        let first_caused = self.outbox.len();
         answers.into_iter().try_for_each(|finished| {
             self.screen(finished).map_or(Ok(()), |finished| self.handle_answer(finished))
-        })
+        })?;
+        // An open that is signed anew keeps its `due`, but the wait so far was the cluster's.
+        for &tag in &self.outbox[first_caused..] {
+            self.flights[tag].ready = self.now;
+        }
+        Ok(())
     }
 
     pub(super) fn handle_answer(&mut self, finished: Finished) -> Result<()> {
