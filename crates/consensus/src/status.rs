@@ -98,6 +98,12 @@ impl Raft {
         matches!(&self.state, State::Leader(leader) if leader.had_intact_quorum)
     }
 
+    /// Whether it leads, and can commit nothing until some follower has caught up. What followers lack is
+    /// then sent without asking [`History::may_catch_up`](crate::History::may_catch_up).
+    pub fn awaits_laggards(&self) -> bool {
+        matches!(&self.state, State::Leader(leader) if leader.awaits_laggards(&self.local))
+    }
+
     /// Whether what it must apply next has to be read from the disk, as after a start.
     pub fn is_replaying(&self) -> bool {
         let log = &self.local.log;

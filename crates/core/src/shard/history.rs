@@ -143,8 +143,9 @@ impl ReadAhead {
                 return soon;
             }
         }
-        // What this replica has yet to apply does not wait for slack.
-        let is_paced = !matches!(&wanted, Wanted::Entries(it) if *it.start() > replica.applied());
+        // What the shard itself waits for does not wait for slack.
+        let is_own = matches!(&wanted, Wanted::Entries(it) if *it.start() > replica.applied());
+        let is_paced = !is_own && !replica.raft().awaits_laggards();
         if is_paced && !host.disk.slack.begin_read() {
             return soon;
         }
