@@ -6,8 +6,8 @@ A load is a name from `LOADS` or a file of `workloads/`. More arguments for the 
 in the same string, as in "peak --seed 7". Each build uses its own generator on a fresh cluster, so
 this also compares builds that cannot share a generator, as `compare.py` needs them to.
 
-Waits are in milliseconds. A run that is marked VOID had a late generator, so its rates and waits are
-not the cluster's. The exit code is 1 if any run failed or broke a promise.
+Waits are in milliseconds. A run that is marked VOID had a late generator, so its rates and waits
+are not the cluster's. The exit code is 1 if any run failed or broke a promise.
 """
 
 import argparse

@@ -43,6 +43,11 @@ const READS_PER_DECISION: f64 = 3.0;
 /// The most by which a node's clock may differ from the bench's, unless a fault sets it wrong.
 const CLOCK_ERROR: Micros = 2 * SECOND;
 const ROTATION_HINTS: usize = 1024;
+/// When an outage ends, some seconds' answers come within half a second. A lane that is sized for the
+/// steady load would then be late with its votes, and make the run void.
+const BURST_AFTER_OUTAGE: f64 = 6.0;
+/// More lanes mean smaller batches, so a heavy load keeps the lanes that it has when calm.
+const MOST_LANES_FOR_BURSTS: f64 = 4.0;
 
 /// Play a workload against a cluster and check every answer; exits 1 if a promise is broken
 #[derive(Debug, clap::Args)]
@@ -81,7 +86,7 @@ pub struct Args {
     /// Committees are named this, then their number
     #[arg(long, default_value = "c")]
     prefix: String,
-    /// Lanes of the generator, each with two more threads, for its sockets and its checker [default: one for each 10,000 decisions a second]
+    /// Lanes of the generator, each with two more threads, for its sockets and its checker [default: one for each 10,000 decisions a second, and up to four for a lighter load under faults]
     #[arg(long, value_parser = value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// Signed requests a second that a lane sends to one shard's leader before it uses the other replicas too
@@ -393,7 +398,10 @@ impl Args {
         let size = f64::from(workload.size.least() + workload.size.most()) / 2.0;
         let items = workload.highest_rate() + proposals_per_s * DECISIONS_PER_PROPOSAL;
         let load = items * (size / USUAL_SIZE).max(1.0) + workload.reads_per_s / READS_PER_DECISION;
-        let wanted = load / f64::from(parts) / LANE_PER_S;
+        let mut wanted = load / f64::from(parts) / LANE_PER_S;
+        if !self.faults.is_empty() || !self.fault_at.is_empty() {
+            wanted = wanted.max((wanted * BURST_AFTER_OUTAGE).min(MOST_LANES_FOR_BURSTS));
+        }
         let fitting = (wanted.ceil() as usize).min(thread::available_parallelism()?.get());
         Ok(self.threads.map_or(fitting, usize::from))
     }
