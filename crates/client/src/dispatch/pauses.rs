@@ -48,7 +48,7 @@ impl Pauses {
     /// The jobs whose shard is back. This looks through all of them, so call it only once in a tick.
     pub fn take_relieved(&mut self) -> Vec<Job> {
         let back = Vec::from_iter(self.outages.extract_if(|_, is_over| *is_over).map(|it| it.0));
-        if back.is_empty() || std::env::var_os("QX_NOWAKE").is_some() {
+        if back.is_empty() {
             return Vec::new();
         }
         let is_back = |shard: ShardId| back.contains(&shard);
@@ -61,4 +61,36 @@ impl Pauses {
 fn is_outage(why: &Unknown) -> bool {
     use Unknown::*;
     matches!(why, NoLeader { .. } | WaitingForReplicas { .. } | TimedOut | Disconnected { .. })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Sink;
+    use super::*;
+    use quorate_protocol::Request;
+    use std::time::Duration;
+
+    #[test]
+    fn an_answer_ends_only_the_pauses_that_wait_out_its_shards_outage() {
+        let (mut pauses, now) = (Pauses::default(), Instant::now());
+        let later = now + Duration::from_secs(1);
+        for (shard, why) in [
+            (0, Unknown::NoLeader { shard: 0 }),
+            (0, Unknown::TimedOut),
+            (0, Unknown::Busy),
+            (0, Unknown::WaitingForWitnesses { shard: 0 }),
+            (1, Unknown::NoLeader { shard: 1 }),
+        ] {
+            let mut job = Job::new(Request::Network, None, Sink::Nobody, now, Duration::ZERO);
+            (job.shard, job.obstacle) = (Some(shard), why.clone());
+            pauses.add(job, &why, later);
+        }
+        assert!(pauses.take_relieved().is_empty());
+
+        pauses.note_serving(0);
+        let relieved = pauses.take_relieved().into_iter().map(|job| job.obstacle.clone());
+        assert_eq!(Vec::from_iter(relieved), [Unknown::NoLeader { shard: 0 }, Unknown::TimedOut]);
+        assert!(pauses.pop_due(now).is_none());
+        assert_eq!(std::iter::from_fn(|| pauses.pop_due(later)).count(), 3);
+    }
 }

@@ -311,3 +311,17 @@ fn a_learner_that_brings_a_later_term_costs_no_election_timeout() {
     group.run(SHORT);
     assert!(group.raft(A).role() == Role::Leader && group.raft(A).term() > 1000);
 }
+
+#[test]
+fn a_follower_catches_up_at_the_hosts_pace_unless_the_quorum_waits_for_it() {
+    let mut group = Group::led_by_a(5, 5);
+    group.ids().for_each(|id| group.node(id).disk.has_no_slack = true);
+    group.connect(&[A, B, C, D]);
+    group.commit(A, "missed");
+    group.heal();
+    group.run(LONG);
+    assert!(group.raft(E).last_index() < group.raft(A).commit_index());
+
+    group.connect(&[A, B, E]);
+    group.commit(A, "needs E");
+}

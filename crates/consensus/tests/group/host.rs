@@ -22,6 +22,8 @@ pub struct Disk {
     /// Everything after the base.
     pub entries: Vec<Entry>,
     pub unreadable: bool,
+    /// Its host has no time for followers that are behind.
+    pub has_no_slack: bool,
     /// Reads so far. Every third is not ready, as if another thread were doing it.
     pub reads: Cell<u64>,
 }
@@ -79,7 +81,7 @@ impl History for Disk {
     }
 
     fn may_catch_up(&self) -> bool {
-        true
+        !self.has_no_slack
     }
 
     fn count_catch_up(&self, _: usize) {}
