@@ -1,10 +1,10 @@
 //! Signs a vote and sends it. No copy of it is sent over a second after the last look at its
 //! committee began, whatever has held the signer up.
 
-use super::{Daemon, Found, Policy, Verdict};
+use super::{Answer, Daemon, Found, Policy, Verdict};
 use anyhow::Result;
 use quorate_client::Permits;
-use quorate_protocol::{Choice, Epoch, Failure, Open, Refusal, Request, Subject, Vote};
+use quorate_protocol::{Epoch, Failure, Open, Refusal, Request, Subject, Vote};
 use std::sync::Arc;
 
 /// After so many refusals by a limit, the failure is logged and the decision is judged anew.
@@ -17,19 +17,24 @@ impl<P: Policy> Daemon<'_, P> {
         found: &Found,
         captured: &Epoch,
         open: &Open,
-        choice: Choice,
+        answer: Answer,
         live: Arc<Epoch>,
     ) -> Result<Option<Verdict>> {
         let (committee, epoch_hash) = (captured.committee(), captured.hash());
         let (subject, voter) = (Subject::Decision, self.signer.public_key());
-        let (id, open) = (open.id(), open.canonical_bytes());
+        let (id, open, choice) = (open.id(), open.canonical_bytes(), answer.choice());
         let message = Vote::message_for(subject, &epoch_hash, &id, choice);
         let Some(job) = self.unless_it_expires(found, self.jobs.take(found.urgency)).await else {
             return Ok(Some(Verdict::Needless));
         };
         let key = self.signer.clone();
-        let signature =
-            tokio::task::spawn_blocking(move || key.sign_about(&message, Some(&open))).await??;
+        let sign = move || match answer {
+            Answer::Plain(_) => anyhow::Ok(key.sign_about(&message, Some(&open))?),
+            Answer::Rejection(why) => {
+                Ok(key.sign_about(&why.message(&message)?, Some(&open))?.with_reason(&why)?)
+            }
+        };
+        let signature = tokio::task::spawn_blocking(sign).await??;
         drop(job);
         let vote = Vote { committee, subject, id, epoch_hash, choice, voter, signature };
 

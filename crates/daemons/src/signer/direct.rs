@@ -36,13 +36,13 @@ impl<P: Policy> Daemon<'_, P> {
         let judgment = tokio::spawn(async move {
             ensure!(asked.open.body.id() == id, unverified("the inbox shows another id"));
             check_open(&asked.open, &epoch, &verifier).map_err(unverified)?;
-            policy.ask(Case::Invited { invitation: &asked, captured: &epoch }).await
+            policy.answer(Case::Invited { invitation: &asked, captured: &epoch }).await
         });
-        let Some(choice) = judgment.await?? else { return Ok(Some(Verdict::Abstained)) };
+        let Some(answer) = judgment.await?? else { return Ok(Some(Verdict::Abstained)) };
         let live = self.read_live(committee).await?;
         if live != captured {
             return Ok(None);
         }
-        self.cast(found, &captured, &invitation.open.body, choice, live).await
+        self.cast(found, &captured, &invitation.open.body, answer, live).await
     }
 }

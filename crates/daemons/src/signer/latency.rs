@@ -3,7 +3,7 @@
 //! Under a backlog no line is timed again, so one pause, such as a slow start, would count for good. The line
 //! that is given next after each timed answer checks that. It may have a queue, so it is only a bound.
 
-use super::{Case, Policy};
+use super::{Answer, Case, Policy};
 use anyhow::Result;
 use quorate_protocol::Choice;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -49,10 +49,14 @@ impl<P> Timed<P> {
 
 impl<P: Policy> Policy for Timed<P> {
     async fn ask(&self, case: Case<'_>) -> Result<Option<Choice>> {
+        Ok(self.answer(case).await?.map(|it| it.choice()))
+    }
+
+    async fn answer(&self, case: Case<'_>) -> Result<Option<Answer>> {
         let (began, is_timed) = (Instant::now(), Arc::strong_count(&self.lines) <= self.few);
         let is_check = std::mem::take(&mut self.times().is_check_due);
         let _line = self.lines.clone();
-        let answer = self.policy.ask(case).await?;
+        let answer = self.policy.answer(case).await?;
         let mut times = self.times();
         if is_timed {
             include(&mut times.timed, began.elapsed());

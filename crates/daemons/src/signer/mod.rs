@@ -19,7 +19,7 @@ mod policy;
 mod program;
 mod turns;
 
-pub use policy::{Case, Policy};
+pub use policy::{Answer, Case, Policy};
 pub use program::{Program, ProgramPolicy};
 
 use crate::monitor::Monitored;
@@ -500,7 +500,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
         let Some(job) = self.unless_it_expires(found, self.jobs.take(found.urgency)).await else {
             return Ok(Some(Verdict::Needless));
         };
-        let Some(choice) = self.policy.ask(case).await? else {
+        let Some(answer) = self.policy.answer(case).await? else {
             return Ok(Some(Verdict::Abstained));
         };
         drop(job);
@@ -518,7 +518,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
                 return Ok(None);
             }
         }
-        self.cast(found, captured, &certificate.open.body, choice, live).await
+        self.cast(found, captured, &certificate.open.body, answer, live).await
     }
 
     async fn read_live(&self, committee: Name) -> Result<Arc<Epoch>> {

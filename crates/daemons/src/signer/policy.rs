@@ -3,6 +3,7 @@
 use crate::lines;
 use anyhow::Result;
 use quorate_client::VerifiedCertificate;
+use quorate_crypto::Reason;
 use quorate_protocol::stream::Invitation;
 use quorate_protocol::{Choice, Epoch, Id, Open};
 use serde_json::Value;
@@ -25,6 +26,11 @@ pub trait Policy: Send + Sync + 'static {
     /// An approval, a rejection, or nothing to abstain. After an error it is asked again.
     fn ask(&self, case: Case<'_>) -> impl Future<Output = Result<Option<Choice>>> + Send;
 
+    /// What the signer calls. Replace it if your rejections give a reason.
+    fn answer(&self, case: Case<'_>) -> impl Future<Output = Result<Option<Answer>>> + Send {
+        async move { Ok(self.ask(case).await?.map(Answer::Plain)) }
+    }
+
     /// Whether it can judge a [`Case::Invited`], which saves a read for each decision.
     fn takes_invitations(&self) -> bool {
         false
@@ -33,6 +39,22 @@ pub trait Policy: Send + Sync + 'static {
     /// Whether it has taken up all that it was asked. If so, and it is silent for seconds, it is asked more.
     fn has_taken_all(&self) -> bool {
         true
+    }
+}
+
+/// The vote that a policy chooses.
+#[derive(Debug, Clone)]
+pub enum Answer {
+    /// An approval, or a rejection that gives no reason.
+    Plain(Choice),
+    /// A rejection whose reason is signed with it.
+    Rejection(Reason),
+}
+
+impl Answer {
+    /// The vote alone.
+    pub fn choice(&self) -> Choice {
+        if let Self::Plain(choice) = self { *choice } else { Choice::Reject }
     }
 }
 

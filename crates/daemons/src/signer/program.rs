@@ -3,7 +3,7 @@
 //! It parses what strangers wrote, so it gets none of the signer's environment that it was not
 //! promised: that is where PINs, the agent's socket and a key service's credentials are.
 
-use super::{Case, Policy};
+use super::{Answer, Case, Policy};
 use anyhow::{Result, bail, ensure};
 use quorate_executor::program::Coprocess;
 use quorate_planted::planted;
@@ -18,11 +18,12 @@ use tokio::process::Command;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-const MAX_ANSWER_BYTES: u64 = 256;
+const MAX_ANSWER_BYTES: u64 = 512;
 const HARMLESS_VARIABLES: [&str; 9] =
     ["HOME", "LANG", "LC_ALL", "LC_CTYPE", "LOGNAME", "PATH", "TMPDIR", "TZ", "USER"];
 
 /// A program that reads a decision as [JSON](Case::to_json), and prints `approve`, `reject` or `abstain`.
+/// A reason may follow `reject` on its line.
 #[derive(Debug, Clone)]
 pub struct Program {
     /// Its name, and its arguments.
@@ -74,13 +75,17 @@ impl ProgramPolicy {
             Ended::Well(answer) => Ok(String::from_utf8_lossy(&answer).into()),
             Ended::Badly(_) if planted!("failed-policy-approves") => Ok("approve".into()),
             Ended::Badly(status) => bail!("the policy failed ({status})"),
-            Ended::Overlong => bail!("the policy printed more than one word"),
+            Ended::Overlong => bail!("the policy printed more than one answer"),
         }
     }
 }
 
 impl Policy for ProgramPolicy {
     async fn ask(&self, case: Case<'_>) -> Result<Option<Choice>> {
+        Ok(self.answer(case).await?.map(|it| it.choice()))
+    }
+
+    async fn answer(&self, case: Case<'_>) -> Result<Option<Answer>> {
         let (id, decision) = (case.id(), one_line(case.to_json()));
         let answer = async {
             let Some(coprocess) = &self.coprocess else { return self.run(&decision).await };
@@ -100,8 +105,11 @@ impl Policy for ProgramPolicy {
             }
         };
         match answer.trim() {
-            "approve" => Ok(Some(Choice::Approve)),
-            "reject" => Ok(Some(Choice::Reject)),
+            "approve" => Ok(Some(Answer::Plain(Choice::Approve))),
+            "reject" => Ok(Some(Answer::Plain(Choice::Reject))),
+            other if let Some(reason) = other.strip_prefix("reject ") => {
+                Ok(Some(Answer::Rejection(reason.trim_start().parse()?)))
+            }
             "abstain" => Ok(None),
             other => bail!("the policy printed {other:?}, not approve, reject or abstain"),
         }
