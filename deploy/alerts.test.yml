@@ -252,3 +252,37 @@ tests:
           - { labels: '{alertname="QuorateRotationWaiting"}', value: 1 }
           - { labels: '{alertname="QuorateProposalContested"}', value: 1 }
       - { expr: *firing, eval_time: 20m, exp_samples: [] }
+
+  - name: a decision waits for its approvers, and then ends
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x80 }
+      - { series: 'quorate_longest_open_seconds{instance="a"}', values: 0+60x70 0x9 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 59m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="QuorateDecisionWaiting"}', value: 1 }
+      - { expr: *firing, eval_time: 75m, exp_samples: [] }
+
+  - name: signers and executors are well, and then each fails in its own way
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x30 }
+      - { series: 'up{job="quorate-daemons",instance="gone"}', values: 1x10 0x19 }
+      - { series: 'quorate_signer_healthy{instance="s"}', values: 1x10 0x19 }
+      - { series: 'quorate_signer_missed_total{instance="s"}', values: 3x10 4+1x19 }
+      - { series: 'quorate_executor_healthy{instance="e"}', values: 1x10 0x19 }
+      - { series: 'quorate_executor_held{instance="e"}', values: 0x30 }
+      - { series: 'quorate_executor_frozen_committees{instance="e"}', values: 0x10 1x19 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="QuorateDaemonDown"}', value: 1 }
+          - { labels: '{alertname="QuorateSignerUnhealthy"}', value: 1 }
+          - { labels: '{alertname="QuorateSignerMissingDecisions"}', value: 1 }
+          - { labels: '{alertname="QuorateExecutorUnhealthy"}', value: 1 }
+          - { labels: '{alertname="QuorateApprovalsHeld"}', value: 1 }

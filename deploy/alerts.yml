@@ -116,6 +116,12 @@ groups:
         annotations:
           summary: "A member of {{ $labels.committee }} has vetoed a proposal, and more vetoes are needed to stop it."
 
+      - alert: QuorateDecisionWaiting
+        expr: max(quorate_longest_open_seconds) > 3600
+        labels: { severity: warning }
+        annotations:
+          summary: A decision has been open for over an hour. If that is usual for your approvers, raise this limit.
+
       - alert: QuorateClockBehind
         expr: quorate_clock_behind_seconds >= 5
         for: 2m
@@ -211,3 +217,40 @@ groups:
         labels: { severity: info }
         annotations:
           summary: "A node that is not in the roster keeps calling {{ $labels.instance }}."
+
+  # Signers and executors serve these at the address of their `--listen`.
+  - name: quorate-daemons
+    rules:
+      - alert: QuorateDaemonDown
+        expr: up{job="quorate-daemons"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The daemon at {{ $labels.instance }} does not answer, so what needs it waits."
+
+      - alert: QuorateSignerUnhealthy
+        expr: quorate_signer_healthy == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The signer at {{ $labels.instance }} may not be voting. Its /healthz says why."
+
+      - alert: QuorateSignerMissingDecisions
+        expr: increase(quorate_signer_missed_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Decisions run out of time at the signer {{ $labels.instance }}. Its key or its program is too slow."
+
+      - alert: QuorateExecutorUnhealthy
+        expr: quorate_executor_healthy == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The executor at {{ $labels.instance }} may not be paying. Its /healthz says why."
+
+      - alert: QuorateApprovalsHeld
+        expr: quorate_executor_held > 0 or quorate_executor_frozen_committees > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The executor at {{ $labels.instance }} holds approvals, until a thaw or until an operator settles them."

@@ -13,3 +13,7 @@ scrape_configs:
     static_configs:
       # The column CLIENTS of `quorate fleet nodes`.
       - targets: ["10.0.1.10:7401", "10.0.1.10:7403", "10.0.2.10:7401"]
+  - job_name: quorate-daemons
+    static_configs:
+      # The `--listen` address of each signer and executor.
+      - targets: ["10.0.3.10:9100"]

@@ -89,6 +89,21 @@ impl ShardState {
         self.deadlines.open
     }
 
+    /// When the oldest open decision opened.
+    pub fn oldest_open_ms(&self) -> Option<Millis> {
+        let Queue { run, heap } = &self.deadlines.queue;
+        let mut oldest: Option<(Serial, Millis)> = None;
+        // The run is nearly in the order of opening, so few of its decisions are looked up.
+        for &(_, serial) in run.iter().chain(heap.iter().map(|it| &it.0)) {
+            if oldest.is_none_or(|(first, _)| serial < first)
+                && let Some(place) = self.decisions.find(serial).filter(|_| self.is_open(serial))
+            {
+                oldest = Some((serial, self.decisions[place].opened_ms));
+            }
+        }
+        oldest.map(|(_, opened_ms)| opened_ms)
+    }
+
     pub(super) fn advance_time(&mut self, time_ms: Millis) {
         self.saved.time_ms = self.saved.time_ms.max(time_ms);
         self.spent

@@ -185,3 +185,19 @@ fn every_kind_of_key_gives_a_reason_that_its_certificate_keeps() {
     let reasons = proof.rejections.iter().map(|by| by.signature.reason());
     assert_eq!(Vec::from_iter(reasons), [Some(reason.as_str()); 4]);
 }
+
+#[test]
+fn the_oldest_open_decision_is_found_behind_one_that_expires_sooner() {
+    let mut shard = shard_with(config("abc", 2));
+    let first = open(&mut shard, 'a', "w-1");
+    shard.wait(1000);
+    let mut brief = shard.opening('a').body;
+    (brief.terms.submit_by_ms, brief.terms.deadline_ms) = (shard.now + 5000, shard.now + 5000);
+    let second = shard.submit_open(&brief.sign(key('a'))).unwrap();
+    for item in [first, second] {
+        let opened_ms = shard.certificate(&item).opened_ms;
+        assert_eq!(shard.state.oldest_open_ms(), Some(opened_ms));
+        shard.approve(&item, "ab");
+    }
+    assert_eq!(shard.state.oldest_open_ms(), None);
+}
