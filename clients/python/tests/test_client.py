@@ -6,6 +6,7 @@ import socket
 from dataclasses import replace
 from datetime import timedelta
 from itertools import islice
+from pathlib import Path
 
 import pytest
 from conftest import Cli
@@ -290,5 +291,14 @@ def test_tls_and_token(tmp_path, config, alice, bob, carol):
             read(restore="1" * 64)
         with pytest.raises(quorate.Unknown, match="CERTIFICATE_VERIFY_FAILED"):
             read(timeout=1, ca_file=tmp_path / "other/ca.pem")
+        # A running client follows a change of either file.
+        for field, name in ("ca_file", "ca.pem"), ("token_file", "client.token"):
+            cluster, path = Cluster.load(cli.cluster), tmp_path / f"changing-{name}"
+            right = Path(getattr(cluster, field)).read_bytes()
+            path.write_bytes((tmp_path / "other" / name).read_bytes())
+            setattr(cluster, field, str(path))
+            with Client(cluster, timeout=30) as client:
+                path.write_bytes(right)
+                assert client.committee("fleet", genesis=cluster.fleet_genesis).epoch.number == 1
     finally:
         cli("cluster", "down", "--dir", "net/machines/127.0.0.1")

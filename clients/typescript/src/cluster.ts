@@ -3,6 +3,11 @@ import { Invalid } from "./errors.js";
 import { checkObject } from "./input.js";
 import type { Hash, PublicKey } from "./wire.js";
 
+/** The key under which `loadCluster` leaves a way to read the authorities and the token again. */
+export const READ_FILES = Symbol("readFiles");
+
+export type Credentials = Pick<Cluster, "ca" | "token">;
+
 /** `cluster.toml`: what a client trusts, and where it starts. */
 export interface Cluster {
   version: 1;
@@ -19,10 +24,11 @@ export interface Cluster {
   distrusted_keys?: PublicKey[];
   restore?: Hash;
   orders_for?: Hash;
+  [READ_FILES]?: { first: Credentials; again(): Credentials };
 }
 
 type Fields = Record<string, unknown>;
-type Checks<T> = Record<keyof T, (value: unknown) => boolean>;
+type Checks<T> = Record<keyof T & string, (value: unknown) => boolean>;
 
 const isText = (it: unknown) => typeof it === "string" && it !== "";
 const isHash = (it: unknown) => typeof it === "string" && /^[\da-f]{64}$/i.test(it);

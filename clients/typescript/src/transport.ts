@@ -10,6 +10,7 @@ import { createParser } from "eventsource-parser";
 import { type Cluster, fleetOf } from "./cluster.js";
 import type { Connector } from "./connector.js";
 import { call } from "./core.js";
+import { FollowedCredentials } from "./credentials.js";
 import { type ErrorBody, Failure, Invalid, Refused, Unknown } from "./errors.js";
 import { failureOf, messageOf } from "./errors.js";
 import { Nodes } from "./nodes.js";
@@ -57,6 +58,7 @@ export class Transport {
   readonly #nodes: Nodes;
   readonly #connector: Connector;
   readonly #headers: Record<string, string>;
+  readonly #credentials: FollowedCredentials;
   readonly #closing = new AbortController();
   readonly #followsRoster: boolean;
   #followAt = 0;
@@ -67,23 +69,19 @@ export class Transport {
     readonly timeoutMs: number,
     gateway?: string,
   ) {
-    const token = cluster.token?.trim();
     if (cluster.ca_file ?? cluster.token_file) {
       throw new Invalid("the cluster file names other files, so read it with loadCluster");
     }
-    if (token !== undefined && !/^[ -~]+$/.test(token)) {
-      throw new Invalid("the token is not ASCII text");
-    }
+    this.#credentials = new FollowedCredentials(cluster);
     this.#headers = {
       "content-type": "application/json",
       "quorate-network": cluster.restore ?? cluster.network,
       "quorate-understands": "holds",
-      ...(token && { authorization: `Bearer ${token}` }),
     };
     this.fleet = fleetOf(cluster);
     this.#nodes = new Nodes(cluster, gateway);
     this.#followsRoster = !gateway;
-    this.newConnector = () => connector(cluster.ca);
+    this.newConnector = () => connector(() => this.#credentials.ca);
     this.#connector = this.newConnector();
   }
 
@@ -111,6 +109,7 @@ export class Transport {
     if (this.#connector.maySendTwice) sending.onDoubt?.();
     for (;;) {
       const [node, began] = [this.#nodes.current, performance.now()];
+      const shown = this.#credentials.token;
       try {
         const limitMs = waitMs + Math.min(attempts.leftMs, patienceMs);
         const attempt = (path: string) => this.#attempt(node, path, limitMs, sending);
@@ -133,6 +132,7 @@ export class Transport {
         // It may have left the roster, so the next node to answer is asked for that.
         if (error.code === "disconnected") this.#followAt = 0;
         this.#leave(node);
+        if (shown !== this.#credentials.token) turnedAway.clear();
         if (turnedAway.size >= this.#nodes.count || !(await attempts.again(signal))) {
           throw toReport ?? error;
         }
@@ -189,7 +189,14 @@ export class Transport {
     }
   }
 
+  #authorization(): Record<string, string> {
+    const { token } = this.#credentials;
+    return token ? { authorization: `Bearer ${token}` } : {};
+  }
+
   #leave(node: string): void {
+    // The failure may come from a change of the token or of the authority.
+    this.#credentials.follow();
     this.#nodes.leave(node);
     this.#connector.leave(node);
   }
@@ -222,7 +229,7 @@ export class Transport {
         origin,
         path: `/v1${path}`,
         method: body ? "POST" : "GET",
-        headers: { ...this.#headers, ...headers },
+        headers: { ...this.#headers, ...this.#authorization(), ...headers },
         body: body ?? null,
         signal: ending.signal,
       });

@@ -1,13 +1,14 @@
 import assert from "node:assert/strict";
 import { generateKeyPairSync } from "node:crypto";
-import { readFile } from "node:fs/promises";
+import dns from "node:dns";
+import { cp, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
 import { Client, Held, Invalid, PrivateKey, parseCluster } from "quorate";
 import { successor, verifyCertificate, verifyChain, voter } from "quorate";
-import { loadKey } from "quorate/node";
+import { loadCluster, loadKey } from "quorate/node";
 import { alice, approved, bob, carol, first, foundOn, startCluster } from "./cluster.js";
 
 const { client, cluster, cli, save, folder, nodes } = await startCluster({ isGuarded: true });
@@ -286,6 +287,36 @@ test("bad input is refused before anything is sent", async () => {
   await assert.rejects(foundOn(client, { threshold: 4 }), Invalid);
   assert.throws(() => successor(committee.epoch, { remove: ["dave"] }), /dave is not a member/);
   assert.throws(() => new Client(cluster, { gateway: "http://example.com" }), /must use https/);
+});
+
+test("a running client follows a change of its token and of its authority", async () => {
+  await save("other.toml", 'replicas = 1\n[[machine]]\nhost = "127.0.0.1"\nzone = "there"');
+  await cli("cluster", "found", "other.toml", "--out", "other");
+  const copy = (from, name) => cp(join(folder, from, name), join(folder, "changing", name));
+  for (const name of ["ca.pem", "client.token"]) {
+    for (const each of ["cluster.toml", "ca.pem", "client.token"]) await copy("demo", each);
+    await copy("other", name);
+    const loaded = await loadCluster(join(folder, "changing/cluster.toml"));
+    const running = new Client({ ...loaded, nodes: [loaded.nodes[0]] }, { timeoutMs: 60_000 });
+    await copy("demo", name);
+    assert.equal((await running.network()).network, cluster.network);
+    await running.close();
+  }
+});
+
+test("a name server that is slower than a connection's patience locks nobody out", async (t) => {
+  const lookup = t.mock.method(dns.promises, "lookup", () =>
+    setTimeout(5000, [{ address: "127.0.0.1", family: 4 }]),
+  );
+  const plain = await startCluster();
+  const nodes = plain.cluster.nodes.map((it) => ({
+    ...it,
+    address: it.address.replace("127.0.0.1", "localhost"),
+  }));
+  const named = new Client({ ...plain.cluster, nodes }, { timeoutMs: 60_000 });
+  assert.equal((await named.network()).network, plain.cluster.network);
+  assert.ok(lookup.mock.callCount() > 0);
+  await named.close();
 });
 
 test("a wrong token is a refusal, and no error shows a secret", async () => {

@@ -3,6 +3,10 @@
 //! A path that drops packets gives no error. A caller that tried the addresses in turn would run out
 //! of patience at the first, and begin there again. `journal/clients/racing-addresses.md` has the options.
 
+mod names;
+
+pub use names::Names;
+
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use std::{io, net::SocketAddr, time::Duration};
 use tokio::{net::TcpStream, time::sleep};

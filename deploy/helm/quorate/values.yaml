@@ -6,7 +6,7 @@ image: ""
 zones: {}
 zoneLabel: topology.kubernetes.io/zone
 
-# Of each node. An empty class is the cluster's default.
+# Of each node. An empty class is the cluster's default. To raise the size later, follow the README.
 storage:
   size: 100Gi
   class: ""

@@ -75,11 +75,16 @@ class Node:
     def __init__(
         self, address: str, tls: ssl.SSLContext | None, headers: Mapping[str, str]
     ) -> None:
-        self.address, self.scheme, self._tls = address.lower(), "https" if tls else "http", tls
-        self._headers = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+        self.address, self.scheme = address.lower(), "https" if tls else "http"
+        self.use(tls, headers)
         self._idle: deque[socket.socket] = deque()
         self._process = os.getpid()
         self._closing = weakref.finalize(self, _close_all, self._idle)
+
+    def use(self, tls: ssl.SSLContext | None, headers: Mapping[str, str]) -> None:
+        """Sets the authorities of new connections, and the headers of new requests."""
+        self._tls = tls
+        self._headers = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
 
     def close(self) -> None:
         self._closing()

@@ -5,6 +5,7 @@ from __future__ import annotations
 import random
 import ssl
 import threading
+from contextlib import suppress
 
 from .cluster import Cluster
 from .connections import Node
@@ -23,8 +24,8 @@ class Nodes:
     """The nodes in the order in which they are tried. Threads may share it."""
 
     def __init__(self, cluster: Cluster, via: int | None) -> None:
-        self._tls, self._uses_tls = cluster.tls_context(), cluster.uses_tls
-        self._headers = cluster.headers() | HEADERS
+        self._cluster, self._tls = cluster, cluster.tls_context()
+        self.headers = cluster.headers() | HEADERS
         self._changing = threading.Lock()
         self._by_id = {node.id: self._connect(node.address) for node in cluster.nodes}
         self._listed_at: dict[int, str] = {}
@@ -43,6 +44,7 @@ class Nodes:
     def leave(self, node: Node) -> None:
         node.hang_up()
         with self._changing:
+            self._follow_files()
             # Threads that fail on one node together must not each skip another.
             if self.current is node:
                 order = list(self._by_id.values())
@@ -71,9 +73,24 @@ class Nodes:
             if self.current not in by_id.values():
                 self.current = random.choice(list(by_id.values()))
 
+    def _follow_files(self) -> None:
+        """The failure may come from a change of the token or of the authority."""
+        if not (self._cluster.ca_file or self._cluster.token_file):
+            return
+        # A file that is being replaced is read again after the next failure.
+        with suppress(OSError, Invalid):
+            self.headers = self._cluster.headers() | HEADERS
+        with suppress(OSError):
+            self._tls = self._cluster.tls_context() if self._cluster.ca_file else self._tls
+        for node in self._by_id.values():
+            node.use(self._tls_for(node.address), self.headers)
+
     def _connect(self, address: str) -> Node:
-        if not self._uses_tls(address):
-            return Node(address, None, self._headers)
+        return Node(address, self._tls_for(address), self.headers)
+
+    def _tls_for(self, address: str) -> ssl.SSLContext | None:
+        if not self._cluster.uses_tls(address):
+            return None
         self._tls = self._tls or ssl.create_default_context()
         self._tls.set_alpn_protocols(["http/1.1"])
-        return Node(address, self._tls, self._headers)
+        return self._tls

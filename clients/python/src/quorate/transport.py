@@ -195,6 +195,7 @@ class Transport:
             if to_report and not may_send():
                 break
             node, began = self._nodes.current, time.monotonic()
+            shown = self._nodes.headers
             try:
                 answer = self._attempt(node, path, body, kind, wait + min(left, patience))
             except Failure as failure:
@@ -219,6 +220,8 @@ class Transport:
                 self._follow_nodes(node)
                 return answer
             self._nodes.leave(node)
+            if shown != self._nodes.headers:
+                turned_away.clear()
             if len(turned_away) >= len(self._nodes):
                 break
         assert to_report, "there is at least one attempt"

@@ -1,6 +1,7 @@
 import { readFileSync } from "node:fs";
 import { Pool, buildConnector } from "undici";
 import type { Connector } from "../connector.js";
+import { rememberingLookup } from "./names.js";
 
 const CONNECT_MS = 2500;
 
@@ -8,11 +9,14 @@ export const compiled = new WebAssembly.Module(
   readFileSync(new URL("../core.wasm", import.meta.url)),
 );
 
-export function connector(ca: string | undefined): Connector {
-  const dial = buildConnector({ ca, timeout: CONNECT_MS });
+export function connector(authorities: () => string | undefined): Connector {
+  const settings = { timeout: CONNECT_MS, lookup: rememberingLookup(), autoSelectFamily: true };
+  const trusting = (ca: string | undefined) => ({ ca, dial: buildConnector({ ...settings, ca }) });
+  let current = trusting(authorities());
   const unreached = new WeakSet<object>();
   const connect: buildConnector.connector = (options, done) => {
-    dial(options, (...result) => {
+    if (current.ca !== authorities()) current = trusting(authorities());
+    current.dial(options, (...result) => {
       if (result[0]) unreached.add(result[0]);
       done(...result);
     });

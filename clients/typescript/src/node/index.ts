@@ -1,28 +1,48 @@
 /** What needs files, and so Node.js. */
 
 import { createPrivateKey } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
-import { type Cluster, checkCluster, parseCluster } from "../cluster.js";
+import {
+  type Cluster,
+  type Credentials,
+  READ_FILES,
+  checkCluster,
+  parseCluster,
+} from "../cluster.js";
 import { call } from "../core.js";
 import { Invalid, messageOf } from "../errors.js";
 import { PrivateKey } from "../keys.js";
 import type { Geneses } from "../streams.js";
 
-/** Reads `cluster.toml`, and the authorities and the token that it names. */
+/** Reads `cluster.toml`, and the authorities and the token that it names. A client follows changes of those two. */
 export async function loadCluster(path: string): Promise<Cluster> {
   const { ca_file, token_file, ...cluster } = parseCluster(await readFile(path, "utf8"));
-  const beside = (name: string) => readFile(resolve(dirname(path), name), "utf8");
-  if (ca_file) cluster.ca = await beside(ca_file);
-  if (token_file) {
-    // A node's file has several while its token is being changed, and may have comments.
-    const lines = (await beside(token_file))
-      .split("\n")
-      .map((it) => it.replace(/\s#.*/, "").trim());
-    cluster.token = lines.find((it) => /[a-z\d]/i.test(it) && !/^(#|;|\/\/)/.test(it));
-    if (!cluster.token) throw new Invalid(`${token_file} holds no token`);
-  }
-  return checkCluster(cluster);
+  const folder = resolve(dirname(path));
+  const again = () => {
+    const found: Credentials = {};
+    if (ca_file) found.ca = readFileSync(resolve(folder, ca_file), "utf8");
+    if (token_file) found.token = readToken(resolve(folder, token_file));
+    checkCluster({ ...cluster, ...found });
+    return found;
+  };
+  const first = again();
+  return {
+    ...cluster,
+    ...first,
+    ...((ca_file ?? token_file) && { [READ_FILES]: { first, again } }),
+  };
+}
+
+/** A node's file has several while its token is being changed, and may have comments. */
+function readToken(path: string): string {
+  const lines = readFileSync(path, "utf8")
+    .split("\n")
+    .map((it) => it.replace(/\s#.*/, "").trim());
+  const token = lines.find((it) => /[a-z\d]/i.test(it) && !/^(#|;|\/\/)/.test(it));
+  if (!token) throw new Invalid(`${path} holds no token`);
+  return token;
 }
 
 /** Reads `{"NAME": "GENESIS"}`, as `quorate committee pin --json` prints it. */

@@ -1,18 +1,19 @@
 //! Opens streams to nodes, and carries their batches.
 
 use crate::{ClusterFile, ConfigError, NodeEntry};
-use futures_util::stream;
+use futures_util::{TryFutureExt, stream};
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use quorate_api::pb::{
     InboxQuery, NoticeBatch, RequestBatch, ResponseBatch, quorate_client::QuorateClient,
 };
 use quorate_api::{NETWORK_HEADER, UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS};
+use quorate_dial::Names;
 use quorate_protocol::NodeId;
 use rustls::{ClientConfig, pki_types::ServerName};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -53,6 +54,7 @@ pub(super) enum Extent {
 #[derive(Clone)]
 pub(crate) struct Dialer {
     file: Arc<ClusterFile>,
+    names: Names,
 }
 
 impl Dialer {
@@ -68,7 +70,7 @@ impl Dialer {
         match file.nodes.iter().find(|node| !has_port(&node.address)) {
             Some(node) => Err(ConfigError::Address(node.id)),
             None if file.nodes.is_empty() => Err(ConfigError::NoNodes),
-            None => Ok(Self { file: Arc::new(file.clone()) }),
+            None => Ok(Self { file: Arc::new(file.clone()), names: Names::default() }),
         }
     }
 
@@ -96,13 +98,15 @@ impl Dialer {
 
     /// The token and the authorities are read for each stream, so that a running client follows a change of them.
     async fn connect(&self, address: &str) -> Result<Channel, BoxError> {
-        connect(address, self.file.read_tls_for(address)?.map(connector)).await
+        connect(address, self.names.clone(), self.file.read_tls_for(address)?.map(connector)).await
     }
 
     /// Whether the certificate at `address` is accepted, unless no handshake gets that far.
     pub async fn accepts_certificate(&self, address: &str) -> Option<bool> {
         let tls = connector(self.file.read_tls_for(address).ok()??);
-        let Err(error) = shake_hands(tls, format!("http://{address}").parse().ok()?).await else {
+        let Err(error) =
+            shake_hands(tls, self.names.clone(), format!("http://{address}").parse().ok()?).await
+        else {
             return Some(true);
         };
         let cause = error.downcast_ref::<std::io::Error>()?.get_ref()?.downcast_ref()?;
@@ -180,27 +184,34 @@ fn connector(mut config: ClientConfig) -> TlsConnector {
     Arc::new(config).into()
 }
 
-async fn connect(address: &str, tls: Option<TlsConnector>) -> Result<Channel, BoxError> {
+async fn connect(
+    address: &str,
+    names: Names,
+    tls: Option<TlsConnector>,
+) -> Result<Channel, BoxError> {
     let endpoint = Endpoint::from_shared(format!("http://{address}"))?
         .user_agent(concat!("quorate/", env!("CARGO_PKG_VERSION")))?
         .http2_keep_alive_interval(KEEP_ALIVE)
         .keep_alive_while_idle(true);
-    let plain = service_fn(async |uri| dial(&uri).await.map(TokioIo::new));
-    let Some(tls) = tls else { return Ok(endpoint.connect_with_connector(plain).await?) };
-    let secure = service_fn(move |uri| shake_hands(tls.clone(), uri));
+    let Some(tls) = tls else {
+        let plain = service_fn(move |uri| dial(names.clone(), uri).map_ok(TokioIo::new));
+        return Ok(endpoint.connect_with_connector(plain).await?);
+    };
+    let secure = service_fn(move |uri| shake_hands(tls.clone(), names.clone(), uri));
     Ok(endpoint.connect_with_connector(secure).await?)
 }
 
 async fn shake_hands(
     tls: TlsConnector,
+    names: Names,
     uri: Uri,
 ) -> Result<TokioIo<TlsStream<TcpStream>>, BoxError> {
     let name = ServerName::try_from(host(&uri))?.to_owned();
-    Ok(TokioIo::new(tls.connect(name, dial(&uri).await?).await?))
+    Ok(TokioIo::new(tls.connect(name, dial(names, uri).await?).await?))
 }
 
-async fn dial(uri: &Uri) -> std::io::Result<TcpStream> {
-    let addresses = lookup_host((host(uri), uri.port_u16().unwrap_or_default())).await?;
+async fn dial(names: Names, uri: Uri) -> std::io::Result<TcpStream> {
+    let addresses = names.resolve(host(&uri), uri.port_u16().unwrap_or_default()).await?;
     let socket = quorate_dial::race(addresses).await?;
     socket.set_nodelay(true).map(|()| socket)
 }

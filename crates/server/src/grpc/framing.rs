@@ -13,7 +13,7 @@ use prost::Message;
 use quorate_api::MAX_MESSAGE_BYTES;
 use std::task::{Context, Poll, ready};
 use std::{convert::Infallible, mem, pin::Pin, sync::Arc};
-use tonic::{Status, metadata::GRPC_CONTENT_TYPE};
+use tonic::{Status, metadata::GRPC_CONTENT_TYPE, metadata::MetadataValue};
 
 pub(super) const HEAD_BYTES: usize = 5;
 /// Spare room is charged too, so doubling would close a connection that has sent half of what it may.
@@ -29,7 +29,12 @@ fn length(mut bytes: &[u8]) -> Result<usize, Status> {
         (0, length) => Err(Status::out_of_range(format!(
             "the message has {length} bytes, and the limit is {MAX_MESSAGE_BYTES}"
         ))),
-        _ => Err(Status::unimplemented("a node takes no compressed message")),
+        _ => {
+            let mut refusal = Status::unimplemented("a node takes no compressed message");
+            let accepted = MetadataValue::from_static("identity");
+            refusal.metadata_mut().insert("grpc-accept-encoding", accepted);
+            Err(refusal)
+        }
     }
 }
 
@@ -118,6 +123,12 @@ mod tests {
     use super::*;
     use crate::{account::Pool, room::Room, room::Yields};
     use std::future::poll_fn;
+
+    #[test]
+    fn the_refusal_of_compression_says_what_is_accepted() {
+        let refusal = only(Bytes::from_static(&[1, 0, 0, 0, 0])).unwrap_err();
+        assert_eq!(trailers(refusal).trailers_ref().unwrap()["grpc-accept-encoding"], "identity");
+    }
 
     #[tokio::test]
     async fn messages_are_found_however_the_body_is_cut_and_their_charge_ends_with_them() {
