@@ -24,11 +24,10 @@ use bytes::Bytes;
 use quorate_consensus::{Entry, Index, Payload, Position, Term};
 use quorate_planted::planted;
 use quorate_protocol::NodeId;
+use quorate_shard::state::ShardState;
 use quorate_store::{Doubts, Store, Supply, Want};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The releases that write batches of this format lend nothing that they have not vetted.
-const FIRST_VETTED_FORMAT: u8 = 7;
 const ROUND_MS: u64 = 1000;
 /// A round asks the other replicas about this many runs.
 const RUNS_PER_ROUND: usize = 32;
@@ -165,7 +164,7 @@ impl Audits {
         let (Some(audit), Supply::Entries(entries)) = (audit, supply) else { return };
         let scan = audit.scan.as_mut().expect("only a read ends a scan that is being read");
         for bytes in entries {
-            if scan.take(&bytes) >= Some(FIRST_VETTED_FORMAT) && !self.reads_all {
+            if scan.take(&bytes) >= Some(ShardState::FIRST_VETTED_FORMAT) && !self.reads_all {
                 audit.finish_scan();
                 break;
             }

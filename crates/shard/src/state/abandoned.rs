@@ -211,6 +211,10 @@ impl<A: ArchiveReader> ArchiveReader for Visible<'_, A> {
         self.0.last_part_with(slot, id)
     }
 
+    fn has_foreign_entry(&self, index: LogIndex) -> Failure {
+        self.0.has_foreign_entry(index)
+    }
+
     fn lacks_outcome(&self, number: OutcomeNumber) -> Failure {
         self.0.lacks_outcome(number)
     }

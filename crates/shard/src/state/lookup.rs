@@ -89,6 +89,9 @@ pub trait ArchiveReader {
     fn last_part_with(&self, slot: Slot, id: &Id) -> Result<LogIndex, Failure>;
     /// Reports that an outcome which was archived and never dropped is not there, and gives what to answer.
     fn lacks_outcome(&self, number: super::OutcomeNumber) -> Failure;
+    /// Reports an entry of an earlier release that lacks a valid signature which a decision places
+    /// there, and gives what to answer. Another replica may have the true entry.
+    fn has_foreign_entry(&self, index: LogIndex) -> Failure;
     /// Those of the links `first..=last` that have passed the gate.
     fn links(
         &self,

@@ -2,7 +2,7 @@
 
 use super::{Fleet, MANY_ELECTIONS};
 use crate::{ALL, Aged, open_copy};
-use quorate_protocol::{NodeId, Refusal, Reply};
+use quorate_protocol::{Choice, NodeId, Refusal, Reply, Signed, Subject, Vote};
 use quorate_sim::{LEVEL_OF_OLD_DATA, Scenario};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -94,6 +94,35 @@ fn so_they_do_if_it_has_the_true_term() {
     assert_eq!(fleet.aged.damaged(), [1; 5]);
     fleet.refill(0);
     fleet.assert_all_are_sound();
+}
+
+/// No run ends there, so the audit cannot notice it. Nor could it before its scan has ended.
+#[test]
+fn no_certificate_has_a_signature_of_a_foreign_entry_that_the_audit_misses() {
+    for spoilt in [[0, 1, 2], [2, 3, 4]] {
+        let mut fleet = Fleet::of_level_6(0);
+        let store = open_copy(&fleet.aged.disk(0), "log");
+        let is_long = |index: &u64| store.entry(0, *index).unwrap().len() > 100;
+        let mut signed = (1..fleet.index).rev().filter(is_long);
+        let (last, first) = (signed.next().unwrap(), signed.nth(2).unwrap());
+        for node in spoilt {
+            fleet.alter(node, first..=last, |entry| {
+                let mut entry = entry.to_vec();
+                let in_signature = entry.len() - 10;
+                entry[in_signature] ^= u8::from(entry.len() > 100);
+                entry.into()
+            });
+        }
+        fleet.migrate();
+        for id in fleet.aged.approved.clone() {
+            let reply = fleet.aged.script.insist(0, fleet.aged.certificate(id));
+            let Ok(Reply::Certificate(it)) = reply else { panic!("{id}: {reply:?}") };
+            let Signed { body: open, signature } = &it.open;
+            let vote = Vote::message_for(Subject::Decision, &it.epoch.hash(), &id, Choice::Approve);
+            assert!(open.opener.verify(&open.message(), signature), "{id}");
+            assert!(it.approvals.iter().all(|by| by.key.verify(&vote, &by.signature)), "{id}");
+        }
+    }
 }
 
 /// As after the restore of a backup that held it.
