@@ -9,9 +9,11 @@ use std::sync::{Arc, Mutex};
 use std::{io, net::SocketAddr};
 use tokio::{net::lookup_host, sync::watch, time::timeout};
 
+type HostAndPort = (String, u16);
+
 /// The names that one client has looked up. Its clones share them.
 #[derive(Clone, Default)]
-pub struct Names(Arc<Mutex<HashMap<(String, u16), watch::Sender<Known>>>>);
+pub struct Names(Arc<Mutex<HashMap<HostAndPort, watch::Sender<Known>>>>);
 
 #[derive(Default)]
 struct Known {
@@ -30,7 +32,7 @@ impl Names {
 
     async fn resolve_by(
         &self,
-        name: (String, u16),
+        name: HostAndPort,
         lookup: impl Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static,
     ) -> io::Result<Vec<SocketAddr>> {
         let shared = self.0.lock().expect("no holder panics").entry(name).or_default().clone();
