@@ -61,6 +61,28 @@ impl Session {
         Ok((CommitteeView { epoch, ..view }, permit))
     }
 
+    /// The live epoch for a veto, which must not wait for the chain. Nodes read that from their disks, and a
+    /// time lock runs on while those are slow.
+    ///
+    /// A veto names the hash of this epoch, so under a false one it counts nowhere. Nothing is pinned.
+    pub async fn live_for_a_veto(&self, committee: Name) -> Result<Arc<Epoch>> {
+        let pin = self.pins.get(self.cluster()?.network, committee)?;
+        let view = self.client()?.committee(committee).await.context(committee)?;
+        self.check_name(&view.epoch, committee)?;
+        self.pins.check(&view.epoch, pin.as_ref())?;
+        match pin.and_then(|pin| pin.verified) {
+            Some(known)
+                if !matches!(
+                    Live::from(view.clone()).against(&known),
+                    Place::Same | Place::Later
+                ) =>
+            {
+                Err(contradiction(&view.epoch, &known))
+            }
+            _ => Ok(view.epoch),
+        }
+    }
+
     /// The live epoch and its holds under a node's signature, and how long a payment may start on them.
     pub async fn attested(&self, committee: Name) -> Result<(CommitteeView, Permit)> {
         let network = self.cluster()?.network;
@@ -188,11 +210,36 @@ impl Session {
 
     /// A proposal and the epoch that it would replace. Its outcome and votes are the server's word.
     pub async fn proposal(&self, committee: Name, id: Id) -> Result<(ProposalView, Arc<Epoch>)> {
+        self.with_parent(committee, self.proposal_alone(committee, id).await?).await
+    }
+
+    /// The same [for a veto](Self::live_for_a_veto). It reads the chain only if the committee has moved on.
+    pub async fn proposal_to_veto(
+        &self,
+        committee: Name,
+        id: Id,
+    ) -> Result<(ProposalView, Arc<Epoch>)> {
+        let view = self.proposal_alone(committee, id).await?;
+        match self.live_for_a_veto(committee).await? {
+            live if view.proposal.body.next.follows(&live) => Ok((view, live)),
+            _ => self.with_parent(committee, view).await,
+        }
+    }
+
+    async fn proposal_alone(&self, committee: Name, id: Id) -> Result<ProposalView> {
         let view = self.client()?.proposal(committee, id).await?;
-        let body = &view.proposal.body;
-        if body.id() != id || view.id != id {
+        if view.proposal.body.id() != id || view.id != id {
             return Err(unverified("the proposal that the server shows has another id"));
         }
+        Ok(view)
+    }
+
+    async fn with_parent(
+        &self,
+        committee: Name,
+        view: ProposalView,
+    ) -> Result<(ProposalView, Arc<Epoch>)> {
+        let body = &view.proposal.body;
         let parent = self.epoch(committee, body.next.number() - 1).await?;
         if !body.next.follows(&parent) {
             return Err(unverified("the proposal does not follow an epoch of this committee"));

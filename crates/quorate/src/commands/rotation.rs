@@ -198,7 +198,10 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
         }
         _ => ballot.target.resolve(session, Subject::Proposal).await?,
     };
-    let (view, parent) = session.proposal(*committee, id).await?;
+    let (view, parent) = match choice {
+        Choice::Veto => session.proposal_to_veto(*committee, id).await?,
+        _ => session.proposal(*committee, id).await?,
+    };
     let item = session.draft_rotation_vote(&view, parent.clone(), choice, ballot.offline.signing());
     let item =
         item.map_err(|why| if why.is::<Failure>() { why.context(headline(&view)) } else { why })?;
@@ -213,7 +216,7 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
 
 /// A majority can approve hundreds of proposals at once, and each needs its own vetoes.
 async fn veto_all(session: &Session, committee: Name, offline: &Offline) -> Result<()> {
-    let live = session.live(committee).await?.epoch;
+    let live = session.live_for_a_veto(committee).await?;
     let pending = session.client()?.proposals_of(committee, false).await?;
     let veto = |view| Signable::vote_on(live.clone(), view, Choice::Veto);
     let items: Vec<_> = pending.iter().filter(|it| it.lock.is_some()).map(veto).collect();

@@ -26,6 +26,23 @@ fn no_step_of_a_removal_waits_for_the_list_of_open_decisions() {
     }
 }
 
+/// A chain that is never answered stands for one that waits behind other committees' reads of a slow disk.
+#[test]
+fn a_veto_from_a_new_home_waits_for_no_chain() {
+    let desk = treasury(ONE_NODE);
+    let both = "-k alice.key -k bob.key";
+    desk.json(&format!("quorate rotation propose treasury --rotation-delay 2d --approve {both}"));
+    let passes = |it: &Request| !matches!(it, Request::Chain { .. });
+    let _relay = serve_relay(&desk, "relay.toml", passes, |_| ());
+    for is_named in [true, false] {
+        let id = desk.id(&format!("quorate rotation propose treasury --drill --approve {both}"));
+        let which = if is_named { &id } else { "--all" };
+        let veto = format!("quorate rotation veto treasury {which} {both} -c relay.toml -y");
+        desk.ok(&format!("QUORATE_HOME=new-{is_named} {veto}"));
+        assert_eq!(desk.json(&format!("quorate rotation show treasury {id}"))["outcome"], "vetoed");
+    }
+}
+
 /// The decision has ended, so the node answers at once, as one does that has too many waiters.
 #[test]
 fn a_poll_that_is_answered_at_once_with_no_news_is_not_repeated_in_a_busy_loop() {
