@@ -170,6 +170,8 @@ def _is_answered(call: Call) -> bool:
     """A vote, or a read that names no generation, is rightly unsettled while its item may come."""
     if call.settled or not isinstance(call.reply, dict) or call.reply.get("code") != "unsettled":
         return call.settled
+    if call.is_deferred:
+        return True
     is_bare = call.kind in _READS_BY_ID and "generation_id" not in (call.request or {})
     is_early = call.kind == "vote" and call.is_not_on_record
     return (is_bare or is_early) and call.sent * 1000 < submit_by_ms_of(call.item)

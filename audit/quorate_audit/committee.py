@@ -330,6 +330,8 @@ class Committee:
                     judge, "decision", request.item, rng.choice([opener, voter]), "withdraw"
                 )
             call = await self._vote_once_or_twice(judge, request.item, voter)
+            if call.is_deferred:
+                continue
             if call.done and call.reply["outcome"] != "open":
                 self.decided_since = max(self.decided_since, started)
             if not call.done or call.reply["outcome"] != "open":

@@ -75,8 +75,16 @@ class Call:
     @property
     def is_not_on_record(self) -> bool:
         """Whether the shard lacks the item, and cannot tell if it is lost or has yet to come."""
+        return self._is_unsettled_as("not on record")
+
+    @property
+    def is_deferred(self) -> bool:
+        """Whether it is a revoked key's approval, which may yet count at the deadline."""
+        return self.kind == "vote" and self._is_unsettled_as("kept until the deadline")
+
+    def _is_unsettled_as(self, words: str) -> bool:
         is_unsettled = isinstance(self.reply, dict) and self.reply.get("code") == "unsettled"
-        return is_unsettled and "not on record" in self.reply["details"]["reason"]
+        return is_unsettled and words in self.reply["details"]["reason"]
 
 
 @dataclass(slots=True)
