@@ -13,6 +13,16 @@ pub(super) const TICK_MS: u64 = quorate_consensus::DOZE_HEARTBEATS * HOUSEKEEPIN
 /// A frame that is held up for this long leaves a gap in which a follower that is awake may stand.
 const LATE_MS: u64 = 5 * HOUSEKEEPING_MS;
 
+/// The election that such a frame sets off is over within this time.
+const STANDING_MS: u64 = HOUSEKEEPING_MS / 2;
+
+/// A leader whose frame has just come late, and the shards that were dozing under it.
+pub(super) struct LateLeader {
+    node: NodeId,
+    shards: Vec<ShardId>,
+    until: u64,
+}
+
 impl Core {
     /// Whether nothing here waits for a tick.
     pub fn is_dozing(&self) -> bool {
@@ -35,13 +45,21 @@ impl Core {
     /// followers hear it within their longer timeout, and would keep it until it found itself slow.
     ///
     /// A starved follower reads every frame late, and would be [patient](crate::patience) if it were awake.
-    pub(super) fn dozing_under_a_late_leader(&self, leader: NodeId) -> Vec<ShardId> {
-        let stretch = self.host.patience.stretch(self.host.clock());
-        if self.host.peers.lateness_ms(leader) < LATE_MS * u64::from(stretch) {
-            return Vec::new();
+    ///
+    /// A frame that follows within moments counts as late too, or it would call their election off.
+    pub(super) fn dozing_under_a_late_leader(&mut self, node: NodeId) -> Vec<ShardId> {
+        let now = self.host.clock();
+        self.late_leader.take_if(|it| it.until < now);
+        if self.host.peers.lateness_ms(node) >= LATE_MS {
+            let dozing = self.shards.iter().filter(|(_, it)| it.raft().is_dozing());
+            let led = dozing.filter(|(_, it)| it.raft().leader() == Some(node));
+            let shards = Vec::from_iter(led.map(|(id, _)| *id));
+            if !shards.is_empty() {
+                self.late_leader = Some(LateLeader { node, shards, until: now + STANDING_MS });
+            }
         }
-        let dozing = self.shards.iter().filter(|(_, it)| it.raft().is_dozing());
-        dozing.filter(|(_, it)| it.raft().leader() == Some(leader)).map(|(id, _)| *id).collect()
+        let late = self.late_leader.as_ref().filter(|it| it.node == node);
+        late.map(|it| it.shards.clone()).unwrap_or_default()
     }
 
     pub(super) fn next_tick(&self) -> u64 {
