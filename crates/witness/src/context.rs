@@ -19,6 +19,8 @@ use crate::{Error, Event};
 
 pub(crate) struct Context {
     pub now: u64,
+    /// The fleet's level demands that every change is [announced](crate::gate) before it is revealed.
+    pub announces_changes: bool,
     pub rng: SmallRng,
     pub ledgers: Ledgers,
     pub fleet: Fleet,

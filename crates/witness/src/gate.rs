@@ -3,8 +3,11 @@
 //! A shard's leader uses it for new records, and a fallback read for its write-back.
 //!
 //! Witnesses hear only later that a prefix has passed. Until they have stored that, a disk with a higher
-//! ballot can make them drop it as an orphan, and a disk from an abandoned time would be wrong to. So the
-//! records that open a timeline pass only once a majority has stored that news too.
+//! ballot can make them drop it as an orphan, and a disk from another timeline would be wrong to. So a change
+//! is revealed only once it is *announced*, which means that a majority has stored that news too. The next
+//! gate carries the news along. If no further record is waiting, a gate of its own does.
+//!
+//! Below level 8 only the records that open a timeline are announced, and always by a gate of their own.
 
 use quorate_protocol::ShardId;
 use quorate_protocol::ledger::Ballot;
@@ -24,22 +27,34 @@ pub(crate) enum Passage {
 pub(crate) struct Gate {
     shard: ShardId,
     pub stamp: Stamp,
+    /// The ballot of the local copy when the gate opened.
+    ballot: Ballot,
     poll: Poll,
-    opens_timeline: bool,
-    /// The prefix is witnessed, and the poll now counts those who have stored that.
-    is_announcing: bool,
+    /// Everyone who answers has stored that this is witnessed.
+    news: Option<Stamp>,
 }
 
 impl Gate {
     /// Opens a gate for everything that the local copy has accepted.
     pub fn new(cx: &Context, shard: ShardId) -> Result<Self, Error> {
         let offer = cx.ledgers.offer(shard, cx.ledgers.get(shard).witnessed.head.length)?;
-        let (stamp, poll) = (offer.accepted, Poll::new(Ask::Accept(offer)));
-        Ok(Self { shard, stamp, poll, opens_timeline: false, is_announcing: false })
+        let (stamp, news) = (offer.accepted, cx.announces_changes.then_some(offer.witnessed));
+        // If all is witnessed already, the gate asks nobody, and so announces nothing.
+        let news = news.filter(|it| *it < stamp);
+        Ok(Self { shard, stamp, ballot: stamp.ballot, poll: Poll::new(Ask::Accept(offer)), news })
     }
 
-    pub fn opening_timeline(self, opens_timeline: bool) -> Self {
-        Self { opens_timeline, ..self }
+    /// Opens a gate that announces all that the local copy knows to be witnessed.
+    pub fn announcing(cx: &Context, shard: ShardId) -> Result<Self, Error> {
+        let offer = cx.ledgers.offer(shard, u64::MAX)?;
+        let (stamp, ballot) = (offer.witnessed, offer.accepted.ballot);
+        Ok(Self { shard, stamp, ballot, poll: Poll::new(Ask::Announce(offer)), news: Some(stamp) })
+    }
+
+    /// Has it go the way by which the gate before it has just passed, if that had to go round some nodes.
+    pub fn following(mut self, earlier: Option<&Self>) -> Self {
+        earlier.into_iter().for_each(|it| self.poll.follow(&it.poll));
+        self
     }
 
     /// Once this returns an outcome, the gate is closed.
@@ -58,29 +73,23 @@ impl Gate {
     fn outcome(&mut self, cx: &mut Context) -> Result<Option<Passage>, Error> {
         let (shard, stamp) = (self.shard, self.stamp);
         let ledger = cx.ledgers.get(shard);
-        let (accepted, witnessed) = (ledger.accepted, ledger.witnessed);
         // The rosters are read off the local copy, which is this prefix only under this ballot.
-        if accepted.ballot > stamp.ballot {
-            return Ok(Some(Passage::Outbid(accepted.ballot)));
+        if ledger.accepted.ballot > self.ballot {
+            return Ok(Some(Passage::Outbid(ledger.accepted.ballot)));
         }
-        if witnessed < stamp {
-            if !self.poll.has_sure_majority(cx, shard, stamp.head.length) {
-                let refusals = self.poll.tallies(cx).filter_map(|tally| tally.outbid);
-                return Ok(refusals.max().map(Passage::Outbid));
-            }
-            let is_news = cx.ledgers.get(shard).reshapes_fleet_up_to(stamp.head.length);
-            cx.ledgers.mark_witnessed(shard, stamp)?;
-            if is_news {
-                cx.broadcast(Ask::Announce(cx.ledgers.offer(shard, u64::MAX)?));
-            }
-        }
-        if !self.opens_timeline {
+        if ledger.witnessed >= stamp && self.news != Some(stamp) {
             return Ok(Some(Passage::Witnessed));
         }
-        if !std::mem::replace(&mut self.is_announcing, true) {
-            self.poll.release(cx);
-            self.poll = Poll::new(Ask::Announce(cx.ledgers.offer(shard, u64::MAX)?));
+        if !self.poll.has_sure_majority(cx, shard, stamp.head.length) {
+            let refusals = self.poll.tallies(cx).filter_map(|tally| tally.outbid);
+            return Ok(refusals.max().map(Passage::Outbid));
         }
-        Ok(self.poll.has_sure_majority(cx, shard, stamp.head.length).then_some(Passage::Witnessed))
+        let is_news = cx.ledgers.get(shard).reshapes_fleet_up_to(stamp.head.length);
+        cx.ledgers.mark_witnessed(shard, stamp)?;
+        if is_news {
+            cx.broadcast(Ask::Announce(cx.ledgers.offer(shard, u64::MAX)?));
+        }
+        self.news.into_iter().for_each(|it| cx.ledgers.note_announced(shard, it));
+        Ok(Some(Passage::Witnessed))
     }
 }

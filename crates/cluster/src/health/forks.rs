@@ -92,14 +92,23 @@ impl Fork {
 
 /// Those of one shard, unless every copy that a node has found in conflict has since been given up.
 fn timelines(branches: &[(NodeId, &Branch)]) -> Option<Vec<Timeline>> {
+    // Machines that resume with their memory begin no generation, so then only the ends of the ledgers differ.
+    let is_twin_of = |it: &Branch, other: &Branch| {
+        it.rival == Some(other.witnessed)
+            && it.witnessed != other.witnessed
+            && it.timeline == other.timeline
+    };
+    let has_twins =
+        branches.iter().any(|(_, it)| branches.iter().any(|(_, other)| is_twin_of(it, other)));
+    let side = |it: &Branch| if has_twins { it.witnessed } else { it.timeline };
     let mut timelines = BTreeMap::new();
     for &(node, branch) in branches {
         let new = || Timeline { epochs: branch.epochs.clone(), ..Timeline::default() };
-        timelines.entry(branch.timeline).or_insert_with(new).nodes.push(node);
+        timelines.entry(side(branch)).or_insert_with(new).nodes.push(node);
     }
-    let held = BTreeMap::from_iter(branches.iter().map(|(_, it)| (it.witnessed, it.timeline)));
+    let held = BTreeMap::from_iter(branches.iter().map(|(_, it)| (it.witnessed, side(it))));
     let has_rival = |it: &Branch| {
-        it.rival.and_then(|rival| held.get(&rival)).is_some_and(|other| *other != it.timeline)
+        it.rival.and_then(|rival| held.get(&rival)).is_some_and(|other| *other != side(it))
     };
     let mut timelines = Vec::from_iter(timelines.into_values());
     timelines.sort_by_key(|it| it.nodes[0]);

@@ -340,6 +340,16 @@ fn a_timeline_without_a_replica_is_marked() {
 }
 
 #[test]
+fn two_timelines_of_one_generation_are_told_apart_by_their_ends() {
+    let health = health_after(|fleet| {
+        fork(fleet);
+        fleet.reports.iter_mut().for_each(|it| it.branches[0].timeline = Hash::ZERO);
+    });
+    let sides = health.forks[0].timelines.iter().map(|it| &it.nodes[..]);
+    assert!(sides.eq([&[0, 1, 2][..], &[3, 4]]));
+}
+
+#[test]
 fn no_timeline_is_said_to_lack_a_replica_while_a_node_may_yet_show_one() {
     let unplaced: fn(&mut FleetView) = |it| it.reports[0].branches.clear();
     let silent = |it: &mut FleetView| it.down = vec![it.reports.remove(0).node];

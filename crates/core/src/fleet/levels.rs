@@ -26,6 +26,7 @@ impl Host {
             self.disk.store.write_summaries();
             self.witness.store_mut().write_summaries();
         }
+        self.witness.follow_level(self.level);
         is_spoken
     }
 

@@ -198,10 +198,16 @@ fn so_does_a_sweep_end() {
         let mut script = Script::new(Scenario::calm(11 + 2 * down as u32, 5, 1));
         let shard = script.replicas(0);
         script.rotate(shard[0]);
+        let before = script.read(shard[0]);
         script.cut_power(&script.others(&shard)[..down]);
         script.world.isolate(&shard);
         script.world.cuts.retain(|(from, to)| ![*from, *to].contains(&shard[reaching]));
         script.restart(&shard);
+        // Until the sweep ends, the witnesses show the old generation, and an open that names it is refused.
+        let deadline = script.world.now() + 30_000;
+        while script.read(shard[0]) == before {
+            assert!(script.world.now() < deadline, "the sweep has not ended");
+        }
         script.decide(shard[0]);
     }
 }

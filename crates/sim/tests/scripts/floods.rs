@@ -152,7 +152,9 @@ fn forwarded_polls_keep_no_other_request_from_its_leader() {
         script.world.submit_after(nth / 100, 0, nth, polls[nth as usize % 2].0.clone())
     });
     script.world.sleep(3000);
-    assert_eq!(script.world.metrics(0).unwrap().forwarded, 200_000);
+    // A few may also have made a detour, and then hold their place under the name that it gave them.
+    let forwarded = [0, 1, 2].map(|id| script.world.metrics(id).unwrap().forwarded);
+    assert!(forwarded.iter().sum::<usize>() == 200_000 && forwarded[0] > 199_000, "{forwarded:?}");
     let answer = script.world.call(0, polls[0].1.clone());
     assert!(answer.is_ok(), "{answer:?}");
 }

@@ -279,28 +279,41 @@ fn a_shard_that_heals_beside_a_dead_learner_goes_on() {
     }
 }
 
+/// Returns the oldest decision, the voters and the stand-in, if that wins. It stands only if a voter polls it
+/// before gossip has told that voter of the move, so it depends on the moment at which the disks are lost.
+fn won_by_a_stand_in(replicas: u32, pause_ms: u64) -> Option<(Script, Item, Vec<NodeId>, NodeId)> {
+    let (mut script, oldest) = with_history(9, replicas, 10);
+    let founders = script.replicas(0);
+    let (asked, last) = (founders[0], *founders.last().unwrap());
+    script.world.kill(last);
+    script.await_that("it was replaced", |it| !it.replicas(asked).contains(&last));
+    let left = script.replicas(asked).into_iter().find(|id| !founders.contains(id)).unwrap();
+    script.world.kill(left);
+    script.world.start(last);
+    script.await_that("the stand-in left", |it| !it.replicas(asked).contains(&left));
+    script.world.sleep(pause_ms);
+    script.cut_power(&founders);
+    script.wipe_disks(&founders);
+    // The founders cannot elect one of their own, whose empty log would begin the shard anew.
+    let pairs = founders.iter().flat_map(|a| founders.iter().map(move |b| (*a, *b)));
+    script.world.cuts.extend(pairs.filter(|(a, b)| a != b));
+    founders.iter().chain([&left]).for_each(|id| script.world.start(*id));
+    let has_won = (0..1000).any(|_| {
+        script.world.sleep(10);
+        let raft = script.world.replica(left, 0).unwrap();
+        raft.leader() == Some(left) && raft.membership().is_some_and(|it| !it.contains(left))
+    });
+    has_won.then_some((script, oldest, founders, left))
+}
+
 /// The shard has moved off a stand-in that was down, and all its voters then lose their disks. The stand-in wins their
 /// election, gives them a checkpoint, and hands over at once, since it is no member.
 #[test]
 fn a_history_is_copied_from_a_node_that_has_led_its_shard_and_left_it() {
     for replicas in [3, 5] {
-        let (mut script, oldest) = with_history(9, replicas, 10);
-        let founders = script.replicas(0);
-        let (asked, last) = (founders[0], *founders.last().unwrap());
-        script.world.kill(last);
-        script.await_that("it was replaced", |it| !it.replicas(asked).contains(&last));
-        let left = script.replicas(asked).into_iter().find(|id| !founders.contains(id)).unwrap();
-        script.world.kill(left);
-        script.world.start(last);
-        script.await_that("the stand-in left", |it| !it.replicas(asked).contains(&left));
-        script.world.sleep(2000);
-        script.cut_power(&founders);
-        script.wipe_disks(&founders);
-        // The founders cannot elect one of their own, whose empty log would begin the shard anew.
-        let pairs = founders.iter().flat_map(|a| founders.iter().map(move |b| (*a, *b)));
-        script.world.cuts.extend(pairs.filter(|(a, b)| a != b));
-        founders.iter().chain([&left]).for_each(|id| script.world.start(*id));
-        script.await_that("it won", |it| it.world.replica(left, 0).unwrap().leader() == Some(left));
+        let mut scenes = (2000..6000).step_by(100).filter_map(|it| won_by_a_stand_in(replicas, it));
+        let (mut script, oldest, founders, left) = scenes.next().expect("it never wins");
+        let asked = founders[0];
         script.world.cuts.clear();
         for _ in 0..600 {
             script.world.sleep(100);

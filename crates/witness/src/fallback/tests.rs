@@ -30,6 +30,7 @@ fn holding(round: u64, records: &[Record]) -> Context {
     let fleet = Fleet::open(0, fixtures::roster(5, 1), &ledgers.store).unwrap();
     Context {
         now: 0,
+        announces_changes: false,
         rng: SmallRng::seed_from_u64(0),
         inheritance: Inheritance::of(&fleet, &ledgers),
         fleet,

@@ -1,6 +1,7 @@
 //! Liveness and cost: founding, dead nodes and idle traffic. Times are simulated.
 
 use quorate_protocol::NodeId;
+use quorate_protocol::fleet::{LEVEL, Level, OLDEST_LEVEL};
 use quorate_witness::{Effect, Event};
 
 use crate::world::{Link, World};
@@ -74,8 +75,15 @@ fn a_paused_relay_delays_no_rotation() {
 }
 
 #[test]
-fn a_rotation_costs_two_packets_a_node_and_idling_one_a_second() {
-    let mut world = World::founded(1, 301, 20);
+fn a_rotation_costs_two_packets_a_node_for_each_wave_and_idling_one_a_second() {
+    assert_costs(OLDEST_LEVEL, 1);
+    assert_costs(LEVEL, 2);
+}
+
+fn assert_costs(level: Level, waves: u64) {
+    let mut world = World::new(1, 301, 20);
+    world.level = level;
+    let mut world = world.found();
     // A ledger's first record is a founding, and costs a second wave.
     world.rotate_and_wait(0);
     world.expect_within(20_000, "gossip", World::has_converged);
@@ -86,7 +94,7 @@ fn a_rotation_costs_two_packets_a_node_and_idling_one_a_second() {
     assert!(idle - before < 301 * 11, "{} packets", idle - before);
 
     world.rotate_and_wait(0);
-    assert!(world.traffic.packets - idle < 301 * 2 + 20);
+    assert!(world.traffic.packets - idle < waves * (301 * 2 + 20));
     assert!(world.hosts.iter().all(|host| host.peers.len() < 40));
 }
 

@@ -38,6 +38,9 @@ impl Run {
         let nodes = [5, 5, 6, 7, 9, 15, 20][seed as usize % 7];
         let mut world = World::new(seed, nodes, 1 + (seed % 3) as u32);
         world.always_storms = seed % 4 == 3;
+        if seed % 5 == 4 {
+            world.level = quorate_protocol::fleet::OLDEST_LEVEL;
+        }
         let mut world = world.found();
         world.noise = *[0.0, 0.01, 0.1].choose(&mut world.rng).unwrap();
         let rosters = vec![world.nodes().collect()];

@@ -53,7 +53,8 @@ fn a_lone_rotation_waits_for_no_turn_once_the_storm_is_over() {
     };
     let before = slowest(&mut world);
     storm(&mut world, 500);
-    assert!(before < 24 && slowest(&mut world) <= before + world.tick_ms);
+    // It takes one wave to be accepted, and one to be announced.
+    assert!(before < 2 * 24 && slowest(&mut world) <= before + world.tick_ms);
 }
 
 #[test]

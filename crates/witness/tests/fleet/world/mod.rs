@@ -6,7 +6,7 @@ pub mod shard;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quorate_protocol::fleet::Roster;
+use quorate_protocol::fleet::{LEVEL, Level, Roster};
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{NodeId, ShardId};
 use quorate_store::{Job, SimDisk};
@@ -73,6 +73,8 @@ pub struct World {
     pub sync_ms: fn(&mut SmallRng) -> u64,
     /// For the witnesses that start from now on.
     pub always_storms: bool,
+    /// For those too.
+    pub level: Level,
     /// The events that the world does not act on itself.
     pub events: Vec<(NodeId, Event)>,
     links: Box<dyn Fn(NodeId, NodeId) -> Link>,
@@ -97,6 +99,7 @@ impl World {
             tick_ms: 0,
             sync_ms: |_| 2,
             always_storms: false,
+            level: LEVEL,
             events: Vec::new(),
             links: Box::new(|_, _| Link::Open),
             held: Vec::new(),
@@ -166,7 +169,8 @@ impl World {
             contacts: self.nodes().filter(|&other| self.is_up(other)).take(16).collect(),
         };
         let host = &mut self.hosts[node as usize];
-        let witness = Witness::open(setup, Arc::new(host.disk.clone()), self.now).unwrap();
+        let mut witness = Witness::open(setup, Arc::new(host.disk.clone()), self.now).unwrap();
+        witness.follow_level(self.level);
         host.witness.insert(witness).recall(host.recalled.clone());
         (host.life, host.wakes_at, host.paused_until) = (host.life + 1, 0, 0);
         self.schedule(self.now, node, Input::Wake);
