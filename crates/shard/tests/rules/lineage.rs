@@ -71,7 +71,6 @@ fn a_reader_is_given_a_deposed_leaders_tail_that_a_rollback_brings_back() {
         shard.log(draft);
         shard
     });
-    let settled_ms = deposed.now;
     let unseen = approve(&mut deposed);
     let opened_ms = deposed.now;
     live.state.apply_election(EntryId { term: 2, index: 0 }, Election::Ordinary);
@@ -83,7 +82,6 @@ fn a_reader_is_given_a_deposed_leaders_tail_that_a_rollback_brings_back() {
     assert_eq!((next.gap, ids(&next.endings)), (Some(Loss), vec![unseen]));
     let since = locate(&mut deposed, live.state.bookmark());
     assert!(since.from_ms <= opened_ms && since.is_new(&unseen, opened_ms), "{since:?}");
-    assert_eq!(since.from_ms, settled_ms, "it lists what both branches are known to share");
 }
 
 #[test]
@@ -102,6 +100,37 @@ fn a_list_has_an_overwritten_tail_that_resumed_machines_went_on_to_settle() {
     recover(&mut resumed, 3);
     let since = locate(&mut resumed, live.state.bookmark());
     assert!(since.from_ms <= opened_ms && since.is_new(&unseen, opened_ms), "{since:?}");
+}
+
+#[test]
+fn so_it_has_if_that_tail_has_only_opened_an_item() {
+    let [mut live, mut resumed] = copies();
+    let unseen = resumed.open('a').unwrap().id;
+    let opened_ms = resumed.now;
+    resumed.wait(100);
+    let mut draft = resumed.draft([].into_iter());
+    draft.settle(resumed.now);
+    resumed.log(draft);
+    live.state.apply_election(EntryId { term: 2, index: 0 }, Election::Ordinary);
+    live.wait(5000);
+    resumed.now += 9000;
+    recover(&mut resumed, 3);
+    let since = locate(&mut resumed, live.state.bookmark());
+    assert!(since.from_ms <= opened_ms && since.is_new(&unseen, opened_ms), "{since:?}");
+}
+
+/// The machines resumed with their memory, a reader was served, and then the disks of the first branch came back.
+#[test]
+#[should_panic(expected = "open bug D2: ")]
+fn a_list_has_what_only_opened_on_an_earlier_branch_of_the_same_term() {
+    let [mut first, mut resumed] = copies();
+    let unseen = first.open('a').unwrap().id;
+    let opened_ms = first.now;
+    resumed.wait(5000);
+    first.now += 9000;
+    recover(&mut first, 2);
+    let since = locate(&mut first, resumed.state.bookmark());
+    assert!(since.is_new(&unseen, opened_ms), "open bug D2: {since:?}");
 }
 
 #[test]

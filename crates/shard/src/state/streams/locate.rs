@@ -162,7 +162,7 @@ impl ShardState {
     /// Where to list from, for all that has opened since `bookmark`.
     pub(in crate::state) fn locate(&self, bookmark: &Bookmark) -> Answering {
         let (believed, at) = self.resume_within(bookmark, OutcomeNumber::MAX);
-        let claimed = self.last_passed_over(bookmark, believed.number);
+        let claimed = believed.number;
         let Agreement { through, unchecked, has_parted, .. } =
             self.agreement(&bookmark.trail.strand.ladder, at, claimed);
         let page = Page {
@@ -172,28 +172,6 @@ impl ShardState {
             trims: self.known_trims(),
         };
         self.hand_to_reader(super::Page::Located(page.into()), 0)
-    }
-
-    /// How far the hashes must agree before a list may pass over what opened before the shared date.
-    ///
-    /// That is past the `shared` outcomes if the reader has seen a later term. The date is then the
-    /// last that this log settled, and machines that resume with their memory can settle a tail that
-    /// the reader's branch overwrote.
-    fn last_passed_over(&self, bookmark: &Bookmark, shared: OutcomeNumber) -> OutcomeNumber {
-        let Some(Fork { at, position, .. }) = Search { state: self, bookmark }.fork() else {
-            return shared;
-        };
-        let row = self.row(at);
-        let (last, shared_ms) =
-            (row.reached(position.number), row.shared_ms(position.term, position.time_ms));
-        let Some(rows) = self.ended.rows_after(shared).filter(|_| shared < last) else {
-            // The dates of outcomes that have left memory are not at hand, so all are checked.
-            return shared.max(last);
-        };
-        rows.take_while(|(number, _)| *number <= last)
-            .filter(|(_, it)| it.decode().is_ok_and(|it| it.opened_ms < shared_ms))
-            .last()
-            .map_or(shared, |(number, _)| number)
     }
 
     /// Hashes do not say when two histories have parted, so then all of that generation may be new.
