@@ -92,6 +92,7 @@ impl ShardState {
         birth: Birth,
         Times { before_ms, clocks, .. }: Times,
     ) {
+        self.record_outcomes();
         self.note_end_of_generation(clocks.likely_ms);
         self.name_generation(birth);
         self.record_end_of_generation();

@@ -13,6 +13,14 @@ impl ShardState {
         evidence: &V,
         is_given_up: bool,
     ) -> Result<Option<Parting>, V::Error> {
+        self.check_counts(evidence, self.count(evidence, is_given_up)?)
+    }
+
+    fn count<V: Evidence>(
+        &self,
+        evidence: &V,
+        is_given_up: bool,
+    ) -> Result<Option<Parting>, V::Error> {
         if evidence.is_on_record(self.saved.ledger.witnessed())? {
             return Ok(self.parting_on_record(evidence, is_given_up));
         }

@@ -2,16 +2,20 @@
 //!
 //! Outcomes are too many to witness each, and no answer waits for these records. The leader asks for one once an
 //! outcome has gone unrecorded for a while, so an idle shard adds none. A rotation goes to every witness
-//! anyway, so it takes one along.
+//! anyway, so it takes one along. So does the end of a generation.
+//!
+//! A copy of the fleet can be made at any outcome, and only a hash at that very place proves all before it.
+//! So a record has the hash of every outcome since the last record, or of evenly spaced ones if they are too many.
 
 use crate::state::{OutcomeNumber, ShardState};
 use quorate_planted::planted;
 use quorate_protocol::Millis;
-use quorate_protocol::ledger::Record;
+use quorate_protocol::ledger::{Record, Rung};
 use serde::{Deserialize, Serialize};
 
-/// The first record after a fork still proves all before it, unless this many outcomes lie between.
-const MOST_RUNGS: u64 = 8;
+/// Every node keeps every record for ever. With this many hashes, a fork can cost a busy shard at most
+/// a 64th of the outcomes between two records. `journal/consensus/proving-the-fork.md` has the price.
+const MOST_RUNGS: usize = 128;
 
 /// Version 8 stores it as it is.
 #[derive(Default, Clone, Serialize, Deserialize)]
@@ -22,20 +26,52 @@ pub(in crate::state) struct Recording {
     through: OutcomeNumber,
     /// The uptime at the last entry before which no outcome needed one.
     since_ms: Millis,
+    /// The hashes for the next record, the lowest first.
+    rungs: Vec<Rung>,
+    /// Only outcomes whose numbers end in this many zero bits are among them.
+    thinned: u32,
+}
+
+impl Recording {
+    /// Takes the hash of all outcomes up to the newest.
+    pub(in crate::state) fn note(&mut self, rung: Rung) {
+        if rung.0.trailing_zeros() >= self.thinned && !planted!("timelines-record-one-hash") {
+            self.rungs.push(rung);
+        }
+        if self.rungs.len() > MOST_RUNGS {
+            self.thinned += 1;
+            self.rungs.retain(|(number, _)| number.trailing_zeros() >= self.thinned);
+        }
+    }
+
+    /// Notes that no outcome up to `last` needs a record any more. Returns the hashes that it had gathered.
+    pub(in crate::state) fn pass(&mut self, last: OutcomeNumber) -> Vec<Rung> {
+        (self.through, self.thinned) = (last, 0);
+        std::mem::take(&mut self.rungs)
+    }
+
+    /// Whether some outcome up to this one has no record yet.
+    pub(super) fn lacks(&self, last: OutcomeNumber) -> bool {
+        self.through < last
+    }
 }
 
 impl ShardState {
     /// Call this at the log's first entry of version 8.
     pub(in crate::state) fn begin_recording(&mut self) {
         let (before_level_8, since_ms) = (self.ended.last(), self.uptime_ms());
-        self.saved.v8.recording = Recording { before_level_8, through: 0, since_ms };
+        // The ladder has all that is still known of the earlier hashes.
+        let mut rungs = self.rungs_through(before_level_8).into_vec();
+        rungs.reverse();
+        self.saved.v8.recording =
+            Recording { before_level_8, since_ms, rungs, ..Recording::default() };
     }
 
     /// For how long some outcome has lacked a record, by the uptime of the last entry.
     pub(crate) fn unrecorded_for_ms(&self) -> Option<Millis> {
-        let Recording { through, since_ms, .. } = self.saved.v8.recording;
-        (self.saved.has_v8_entry && through < self.ended.last())
-            .then(|| self.uptime_ms().saturating_sub(since_ms))
+        let recording = &self.saved.v8.recording;
+        (self.saved.has_v8_entry && recording.lacks(self.ended.last()))
+            .then(|| self.uptime_ms().saturating_sub(recording.since_ms))
     }
 
     /// Call this once an entry has set the uptime, and before it ends anything.
@@ -50,12 +86,13 @@ impl ShardState {
         if self.unrecorded_for_ms().is_none() {
             return;
         }
-        let (last, uptime_ms) = (self.ended.last(), self.uptime_ms());
-        let recording = &mut self.saved.v8.recording;
-        let after = recording.through.max(last.saturating_sub(MOST_RUNGS));
-        (recording.through, recording.since_ms) = (last, uptime_ms);
-        let mut rungs = self.rungs_through(last).into_vec();
-        rungs.retain(|(number, _)| *number > after && self.has_hashed(*number));
+        let last = self.ended.last();
+        self.saved.v8.recording.since_ms = self.uptime_ms();
+        let mut rungs = self.saved.v8.recording.pass(last);
+        rungs.extend(self.hash_through(last).map(|hash| (last, hash)));
+        rungs.dedup();
+        rungs.retain(|(number, _)| self.has_hashed(*number));
+        rungs.reverse();
         if !rungs.is_empty() && !planted!("timelines-record-no-hashes") {
             self.saved.ledger.append(Record::Outcomes(rungs.into()));
         }
@@ -66,7 +103,6 @@ impl ShardState {
     pub(super) fn record_salvaged_outcomes(&mut self) {
         let hole = self.saved.recovery.continuity.last_hole();
         let Some((kept, skipped)) = hole.filter(|_| self.saved.has_v8_entry) else { return };
-        self.saved.v8.recording.through = skipped;
         let is_kept = self.has_hashed(kept) && !self.saved.v7.abandoned.cuts.hide_outcome(kept);
         // The numbers of a hole keep the hash from before it.
         if let Some(hash) = self.hash_through(skipped).filter(|_| is_kept)

@@ -43,7 +43,11 @@ impl ShardState {
         self.ended.push(decision, before);
         if let Some(before) = before {
             hashes.after.get_or_insert(self.ended.last() - 1);
-            hashes.ladder.climb(self.ended.last(), extended(before, decision, captured));
+            let (number, hash) = (self.ended.last(), extended(before, decision, captured));
+            hashes.ladder.climb(number, hash);
+            if self.saved.has_v8_entry {
+                self.saved.v8.recording.note((number, hash));
+            }
         }
     }
 

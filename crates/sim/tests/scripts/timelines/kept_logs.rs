@@ -246,8 +246,8 @@ fn random_forks_keep_their_past_and_nothing_else() {
             changes_leader: rng.random_bool(0.3),
             ..PLAIN
         };
-        // The record of a late rotation lies past the fork, so the past needs one by the clock.
-        let late = Fork { early: pick(rng, &[0, 30]), record_outcomes_ms: Some(1000), ..fork };
+        let record_outcomes_ms = pick(rng, &[Some(1000), None, None]);
+        let late = Fork { early: pick(rng, &[0, 30, 30]), record_outcomes_ms, ..fork };
         pick(rng, &[fork, late]).assert_keeps_the_past()
     });
 }
@@ -256,6 +256,16 @@ fn random_forks_keep_their_past_and_nothing_else() {
 fn a_late_rotation_costs_nothing_that_was_a_minute_old_at_the_fork() {
     for (resumes, early) in [(false, 10), (false, 300), (true, 10), (true, 300)] {
         let (more, pause_ms) = ([(99, 0), (0, 0), (0, 0)], 61_000);
+        Fork { original: Some(Side::Kept), resumes, more, early, pause_ms, ..PLAIN }
+            .assert_keeps_the_past();
+    }
+}
+
+/// The kept timeline's first record lies well past the fork, and has a hash for each outcome on the way.
+#[test]
+fn nor_does_it_cost_the_last_moments_before_the_fork() {
+    for (resumes, early) in [(false, 10), (false, 80), (true, 10), (true, 80)] {
+        let (more, pause_ms) = ([(40, 0), (0, 0), (0, 0)], 100);
         Fork { original: Some(Side::Kept), resumes, more, early, pause_ms, ..PLAIN }
             .assert_keeps_the_past();
     }

@@ -80,6 +80,15 @@ impl Script {
         self.start(&nodes);
     }
 
+    fn upgrade_in_turn(&mut self, nodes: &[NodeId]) {
+        for &id in nodes {
+            self.world.machine(id).has_next_release = true;
+            self.restart(&[id]);
+            self.world.sleep(5000);
+        }
+        self.order(0, Order::RaiseLevel { level: LEVEL.into() }).unwrap();
+    }
+
     fn assert_approved(&mut self, node: NodeId, items: &[Item]) {
         items.iter().for_each(|it| assert_eq!(self.certify(node, it), Ok(Outcome::Approved)));
     }
@@ -163,12 +172,7 @@ fn the_first_record_follows_the_upgrade_and_proves_all_before_it() {
     script.rotate_apart(0, 1);
     script.world.sleep(2 * MINUTE_MS);
     assert_eq!(script.recorded(witness), [0; 0], "release 0.9.0 could not read one");
-    for &id in &all {
-        script.world.machine(id).has_next_release = true;
-        script.restart(&[id]);
-        script.world.sleep(5000);
-    }
-    script.order(0, Order::RaiseLevel { level: LEVEL.into() }).unwrap();
+    script.upgrade_in_turn(&all);
     script.world.sleep(MINUTE_MS + 5000);
     assert_eq!(script.recorded(witness), [3]);
 
@@ -199,6 +203,21 @@ fn a_shard_that_goes_back_by_a_minute_of_approvals_knows_of_its_loss_and_keeps_a
         script.assert_approved(witness, &kept);
         assert_eq!(script.outcome(witness, &lost[0]), Err(Refusal::Interrupted));
         assert!(script.gaps(witness).iter().any(|it| it.cause == GapCause::Loss));
+        script.world.sleep(5000);
+    }
+}
+
+/// The loss shows only by a founding, so no record has the hashes of the outcomes that the first salvage keeps.
+#[test]
+fn a_second_salvage_from_the_same_disks_keeps_as_much_as_the_first() {
+    let (mut script, shard, witness) = fleet(NEVER_MS);
+    let kept = script.go_on((20, 0));
+    script.world.sleep(2000);
+    let old = script.back_up(&shard);
+    script.found_another(witness);
+    for _ in 0..2 {
+        script.put_back_logs(&old);
+        script.assert_approved(witness, &kept);
         script.world.sleep(5000);
     }
 }
@@ -280,6 +299,150 @@ fn a_request_that_both_timelines_approve_under_rival_epochs_is_not_from_before_t
     script.meet(&disks, false);
     assert_eq!(script.outcome(witness, &both), Err(Refusal::Interrupted));
     script.assert_approved(witness, &[common]);
+}
+
+/// The machines are copied with their memory just before an approval, or just after it. The shard's disks then come
+/// back from the original, whose ledger merely lags, so no fork shows and nobody gives anything up.
+fn back_from_a_quiet_original(
+    is_before_the_copy: bool,
+    kept: fn(&mut Script, NodeId),
+) -> Result<Outcome, Refusal> {
+    let (mut script, shard, witness) = fleet(1000);
+    let past = script.go_on((3, 0));
+    script.world.sleep(MINUTE_MS + 1000);
+    let early = is_before_the_copy.then(|| script.approved(witness));
+    let memories = script.snapshots();
+    let item = early.unwrap_or_else(|| script.approved(witness));
+    script.world.sleep(3000);
+    let disks = script.back_up(&shard);
+    script.resume_all(&memories);
+    kept(&mut script, witness);
+    script.cut_power(&shard);
+    script.world.drop_frames();
+    script.restore(&disks);
+    script.assert_approved(witness, &past);
+    script.outcome(witness, &item)
+}
+
+/// The rotation may have removed the very key that made the abandoned approval.
+#[test]
+fn a_log_that_has_run_past_a_rotation_which_it_lacks_keeps_only_what_came_before() {
+    let rotate = |script: &mut Script, node| script.rotate_apart(node, 1);
+    assert_eq!(back_from_a_quiet_original(false, rotate), Err(Refusal::Interrupted));
+    assert_eq!(back_from_a_quiet_original(true, rotate), Ok(Outcome::Approved));
+}
+
+#[test]
+fn so_does_one_that_has_run_past_a_record_of_outcomes() {
+    let (mut script, shard, witness) = fleet(1000);
+    let past = script.go_on((3, 0));
+    let memories = script.snapshots();
+    let abandoned = script.approved(witness);
+    script.world.sleep(3000);
+    let disks = script.back_up(&shard);
+    script.resume_all(&memories);
+    script.world.sleep(MINUTE_MS + 1000);
+    script.put_back_logs(&disks);
+    assert_eq!(script.outcome(witness, &abandoned), Err(Refusal::Interrupted));
+    script.assert_approved(witness, &past);
+}
+
+/// Past the bounds. The kept ledger has gained nothing that tells of outcomes, so the log looks like one that lags.
+#[test]
+fn a_log_that_nobody_gives_up_keeps_what_no_record_contradicts() {
+    for is_before_the_copy in [true, false] {
+        let outcome = back_from_a_quiet_original(is_before_the_copy, Script::found_another);
+        assert_eq!(outcome, Ok(Outcome::Approved));
+    }
+}
+
+/// The fork is at level 7. In one execution the disks are copied just after an approval, and the copy is given up. In
+/// the other the machines are copied with their memory just before it, and the original restarts and is given up.
+fn around_a_copy_at_level_7(is_before_the_copy: bool, upgrades: bool) -> Result<Outcome, Refusal> {
+    let mut scenario = Scenario { first_level: OLDEST_LEVEL, ..Scenario::calm(7, 3, 1) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (1000, NEVER_MS);
+    let mut script = Script::new(scenario);
+    let (all, shard) = (script.others(&[]), script.replicas(0));
+    let witness = script.others(&shard)[0];
+    let past = script.go_on((3, 0));
+    let early = is_before_the_copy.then(|| script.approved(witness));
+    let memories = script.snapshots();
+    let item = early.unwrap_or_else(|| script.approved(witness));
+    script.world.sleep(3000);
+    script.go_on((0, 1));
+    let disks = script.back_up(&shard);
+    // The kept timeline runs on, which is all that an original and a resumed copy do.
+    script.resume_all(&memories);
+    script.rotate_apart(witness, 1);
+    script.approved(witness);
+    if upgrades {
+        script.upgrade_in_turn(&all);
+    }
+    script.world.sleep(MINUTE_MS + 5000);
+    script.meet(&disks, false);
+    script.assert_approved(witness, &past);
+    script.outcome(witness, &item)
+}
+
+/// Past the bounds. Level 7 has put nothing about that approval into the kept ledger in either execution.
+#[test]
+fn a_fork_at_level_7_is_judged_by_counts() {
+    assert_eq!(around_a_copy_at_level_7(true, false), Ok(Outcome::Approved));
+    assert_eq!(around_a_copy_at_level_7(false, false), Ok(Outcome::Approved));
+}
+
+#[test]
+fn the_first_record_after_the_upgrade_overrules_those_counts() {
+    assert_eq!(around_a_copy_at_level_7(true, true), Ok(Outcome::Approved));
+    assert_eq!(around_a_copy_at_level_7(false, true), Err(Refusal::Interrupted));
+}
+
+/// The copy is made just after the approval with this number, or just before it. The kept timeline then comes to
+/// 300 outcomes before its first record.
+fn around_a_copy_of_a_busy_shard(
+    number: u32,
+    is_before_the_copy: bool,
+) -> Result<Outcome, Refusal> {
+    let (mut script, shard, witness) = fleet(1000);
+    let past = script.go_on((number - 1, 0));
+    let early = is_before_the_copy.then(|| script.approved(witness));
+    let (memories, first_epoch) = (script.snapshots(), script.epoch.clone());
+    let item = early.unwrap_or_else(|| script.approved(witness));
+    script.rotate_apart(witness, 1);
+    let disks = script.back_up(&shard);
+    script.resume_all(&memories);
+    script.epoch = first_epoch;
+    script.go_on((300 - number + u32::from(!is_before_the_copy), 0));
+    script.rotate_apart(witness, 2);
+    assert_eq!(script.recorded(witness), [300]);
+    script.meet(&disks, false);
+    script.assert_approved(witness, &past[..100]);
+    script.outcome(witness, &item)
+}
+
+/// Past the bounds, by choice. That record has every fourth hash, and none at or below 103 differs between the executions.
+#[test]
+fn a_busy_shard_can_lose_the_outcomes_between_two_of_its_hashes() {
+    assert_eq!(around_a_copy_of_a_busy_shard(103, true), Err(Refusal::Interrupted));
+    assert_eq!(around_a_copy_of_a_busy_shard(103, false), Err(Refusal::Interrupted));
+    assert_eq!(around_a_copy_of_a_busy_shard(104, true), Ok(Outcome::Approved));
+    assert_eq!(around_a_copy_of_a_busy_shard(104, false), Err(Refusal::Interrupted));
+}
+
+#[test]
+fn a_generation_records_its_last_hashes_as_it_ends() {
+    let (mut script, shard, witness) = fleet(1000);
+    let past = script.go_on((21, 0));
+    let first = script.back_up(&script.others(&[]));
+    script.go_on((60, 1));
+    let kept = script.back_up(&script.others(&shard));
+    script.world.drop_frames();
+    script.restore(&first);
+    script.go_on((1, 0));
+    let disks = script.back_up(&shard);
+    script.restore(&kept);
+    script.meet(&disks, false);
+    script.assert_approved(witness, &past);
 }
 
 /// Machines are copied with their memory just after an approval, or just before it. The original goes on and is
