@@ -80,3 +80,40 @@ Both expected failures pass unchanged, and so does V3's schedule. The random for
 | The epoch in the hash | 0 | 1 |
 
 Each is a planted bug in `mutants/bugs/timelines.toml`. The ordinary seeds were not run against them: their checker excuses `interrupted` after a loss of the fleet's disks.
+
+## A hash for each outcome
+
+All above describes the first version, whose records had eight hashes. It lost the last minute after a plain copy of disks, where 0.9.0 had kept it, and a second reader refused that.
+
+The copy's log ends at the outcome at which it was made. The kept timeline cannot know that place, and only a hash at that very place proves it. So no short summary will do: whatever tells an approval before the copy from one after a resume takes some bits for each outcome.
+
+| Option | Verdict |
+|---|---|
+| Believe the counts again if the abandoned side began with a restart | It may have resumed, approved and then restarted. Its log is the same |
+| Record sooner | It shortens the minute and does not end it, and it turns more short rollbacks into salvages |
+| A hash for every outcome, however many | By calculation 12 TB a year on each node at the peak, since every node stores every record twice |
+| **A hash for every outcome up to 128 a record, and evenly spaced ones beyond** | Chosen. A shard with up to 128 outcomes a minute loses nothing, and a busier one under a 64th of a minute |
+
+The state gathers the hashes as outcomes are numbered, and drops every other one whenever it has too many. The end of a generation records those that are waiting. A salvage bisects a record's hashes, so it reads the archive about eight times.
+By calculation a full record takes about 1.9 kB of a witness's disk, where it took 376 bytes. That is 1 GB a year for each busy shard. Storing the numbers as differences would save a third of it, and was not done.
+
+The attack on this design refused to call the spacing unavoidable, and it is right. The promises list it as a choice.
+
+## A log that nobody gives up
+
+After a resume, an abandoned log's ledger can be a mere prefix of the kept one. It then passed for a log that lags, and kept an approval by a key that the kept timeline had removed.
+But a record of outcomes says exactly how many the shard had, since it is made as its entry is applied. A log that lacks the record and has more outcomes cannot be lagging. A rotation says the same: it comes without a record only if every outcome had one.
+The attacker objected that this reads a fact from an absence, which is false of rotations at level 7. But a log with an entry of level 8 that lacks a rotation of level 7 is not lagging either. A record for every rotation would double a witness's entries in a storm.
+
+What is left is a kept ledger with no hash and no rotation since the fork, or an abandoned time that ends between two spaced hashes. Marks could carry hashes too, but they are kept as a bare count because they are so many.
+
+## Forks from before level 8
+
+The counts still judge these. If the kept timeline has since reached level 8, its first record has the whole ladder of earlier hashes, and one that differs now overrules the counts.
+Otherwise the two executions in `a_fork_at_level_7_is_judged_by_counts` leave the same evidence. The attacker noted that this proves only that both get one answer, and that `interrupted` is the safe one. We keep `approved`, as 0.9.0 does: the other answer would hide the whole generation after every plain copy, to guard against a resume.
+
+| With this taken out | Of the 40 random forks, these fail | Scripts that fail |
+|---|---|---|
+| All hashes but the newest | 10 | 6 |
+| The check for a log that ran past a record | 0 | 2 |
+| The check of the counts | 0 | 1 |

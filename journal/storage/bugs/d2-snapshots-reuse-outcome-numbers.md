@@ -66,3 +66,11 @@ The hashes differed, but they were compared only through the archived outcomes. 
 
 Now the hashes must also agree through the last outcome of any item that the date would pass over, and otherwise the whole generation is listed. `rules/lineage.rs` has the case.
 Never to trust the settled date would be simpler, but then every rollback across an election would list a whole generation. The price of that choice is that a list can still pass over an item of such a tail if no outcome that both branches number differs, for example if the item has only opened. This limit was found by reading, and has no test.
+
+## The settled date is no longer trusted
+
+That limit got its test, `so_it_has_if_that_tail_has_only_opened_an_item`. The cure is the simpler rule that was turned down above, and it deletes the search of the outcomes' dates. A reader that has seen a later term than the log reached now lists the whole generation.
+That happens only after most of a shard has been rolled back across an election, and it costs repeats and never an item. One test no longer demands that such a list begins at the settled date.
+
+Writing the test showed a sibling with no election in it. The machines resume, a reader is served, and then the disks of the first branch come back, with an item that had only opened there. Terms and outcomes agree, so the reader's own date is believed.
+`a_list_has_what_only_opened_on_an_earlier_branch_of_the_same_term` is expected to fail. A cure needs a new field in the bookmark. It could name the last item that had opened, with its date: a list would begin there, and cover the whole generation if the shard lacks that item.

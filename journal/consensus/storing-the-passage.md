@@ -1,0 +1,77 @@
+# Storing that a record has passed
+
+> From level 8 an epoch is revealed only once most witnesses have stored that it is witnessed, so a copy of the fleet cannot replace it in silence (V31). That costs a lone rotation a second wave.
+
+## The problem
+
+A tester copied a running fleet, rotated on both sides, and mixed the disks. The copy won, and the status said `healthy`.
+
+The first explanation was that a timeline is told apart by its first generation, and that the original had begun none. That was a wrong guess: witnesses compare digests, and would have seen the conflict.
+The cause was that a witness stored the news that a record is witnessed only with its *next* write. An idle fleet never makes one. So the original's last rotation lay on every disk as merely accepted. That is also what an orphan looks like, and the copy had a higher ballot, since it had restarted.
+
+## Options
+
+| Option | What it costs | Verdict |
+|---|---|---|
+| Store the news within some seconds | One write for each quiet spell | It passes the tester's schedule, but not if the original loses power just after its answer. It is kept for marks and hashes |
+| Announce at once, and answer without waiting | A second wave that nobody waits for | The window shrinks to one wave, and stays |
+| Count the disks that hold the record | Nothing | With two of five replaced, one disk may be all that is left of a majority |
+| Never let one unsure witness cut another's record | Nothing | A true orphan that meets a power cut would need an operator, within the bounds |
+| The same, but each sweep by a sure majority records what it has orphaned | A new record, a new field in every tally, and a rule for fences, which have no log to record in | Weighed on paper only. It would cost a rotation nothing. It still needs an operator when a lost disk returns with an orphan, and it misses a resumed copy that sweeps. **Try this if the second wave matters** |
+| **Announce before anything is revealed** | A second wave | Chosen. It is exact, has no new format, and was already done for the birth of a generation |
+
+## What was built
+
+- **A change passes in two steps.** A change is any record but a mark or the hashes of outcomes. The next gate carries the news of the one before, so a busy shard sends no more waves than it did. Only a gate with no successor needs one of its own.
+- **A fallback read does the same,** and shows only the prefix that it has read. It used to show all that its own copy knew.
+- **The second wave goes the way that the first has found.** Without that, a leader that most nodes cannot hear took 7.9 s for a rotation, and broke its test's limit of 7 s.
+- **Marks and hashes are stored within about eight seconds.** At the peak every shard makes marks all the time, so a second wave for each would fall on the path of votes.
+- **Copies that resume with their memory** have one ballot and one generation. A poll kept only the longest witnessed prefix of each ballot, and the status named a timeline by its generation. Both now tell such sides apart.
+
+## Cost
+
+These are simulated times and counts, for 300 witnesses and 60 shards, with the cure taken out and in.
+
+| | Before | After |
+|---|---:|---:|
+| The gate of a lone rotation, ms | 21 | 44 |
+| The last gate of a storm of 100 a second, ms | 56 | 80 |
+| The same at 2,500 a second | 81 | 129 |
+| A node's packets in a second of those storms | 92; 122 | 96; 127 |
+| Its syncs | 43; 63 | 45; 66 |
+
+An open under a new epoch waits for the same gate, so it pays too. No real fleet was measured for this entry.
+
+## The attack
+
+Another model attacked the design on paper.
+
+| Attack | Answer |
+|---|---|
+| The leader dies between the two steps | Its successor publishes the same tail, and announces it too. The scripts kill the leader there, and let a fallback read go first |
+| A record passed at level 7 | It is stored within seconds of the upgrade, as a mark is |
+| The majority that has stored it erodes | A witness that catches up gets the news with the records, and stores it in the same way |
+| Running copies with their memory meet restarted originals | The running side is live by definition. An original that has the news stops and keeps its data |
+| A withdrawal rests on a mark | True. It can be lost in the original's last seconds, which the promises now say |
+
+An original that had nothing witnessed after the copy still loses to it. Its disks are those of a quiet time that an operator has gone back from, and a rollback must go on by itself then.
+
+## Checks
+
+`timelines::copies` cuts the original's power at the very answer, and draws the fleet's size, the last deed, the copy's history and the mix of disks.
+
+| With this taken out | Of its 40 seeds, these fail |
+|---|---|
+| The whole cure | 38 |
+| The announcement by a fallback read | 10 |
+| The late write for marks | 3 |
+
+Two tests of cost now allow two waves at level 8. Three scripts had passed by the luck of a race, which the new timing lost:
+
+| Script | The race | Now |
+|---|---|---|
+| `so_does_a_sweep_end` | It signed for the old generation if a fallback read was faster than the sweep | It waits for the new generation, for as long as it waited for the answer |
+| `a_history_is_copied_from_a_node_that_has_led_its_shard_and_left_it` | The former replica stands only if a voter polls it before gossip arrives | It searches for a moment at which that happens. Its planted bug is still caught |
+| `forwarded_polls_keep_no_other_request_from_its_leader` | One batch of 50 polls took a detour, and so held its places under other names | It counts the polls that any node forwards, and still demands all 200,000 |
+
+A fourth failure was a true fault, which 1 of 200 seeds had before and 4 after. A dozing follower stands when its leader's frame comes late, but a heartbeat just behind that frame called the election off. Frames of the next 50 ms now count as late too, and none of 600 seeds fails.
