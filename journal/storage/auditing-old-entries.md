@@ -50,7 +50,18 @@ The 1,500 seeds from 74100000 pass, and audit 1,376 stores. So do the 1,000 from
 
 A log that began at level 7 or later is not read. Any other is read once at each start and after each repair, up to its first batch of level 7, within the disk's slack. That is one read once the retention has dropped the old entries. Each run costs one question to each peer. We did not time it on a large store.
 
+## Certificates do not rest on it
+
+The audit left three ways for a foreign entry to be believed, and each would have needed a mechanism of its own. So we asked what reads an old entry. A certificate takes its request and its signatures from one, and a replay applies one.
+
+A foreign entry can hold a vote with the same serial number and seat as the true one, but for another decision. The node would then give out a certificate that does not verify, or stop because a signature is missing.
+But a signature proves itself. So the reader now verifies each one that it takes from an entry below level 7, and treats a bad or missing one like damage, which hands the shard to another replica. That needs no scan, no peer and no stored progress, and covers all three ways.
+
+`no_certificate_has_a_signature_of_a_foreign_entry_that_the_audit_misses` spoils signatures in the middle of a run on three nodes of five, and fails with the check taken out. The price is one lone verification for each signature of old history that is read, which we did not time. If no replica has the true entry, the certificate reads `busy` for good, and a feed stops at it. Nobody but its author has attacked this check.
+
 ## What is left
+
+These now concern only a node that applies the entry, as when it starts from an old checkpoint or computes an archive that no replica has.
 
 - An entry is believed from a start until the scan has ended, also if an earlier start had found it. To close that window for a known entry, store the withheld ranges. They must not cover entries after the checkpoint, or the replica could not start and so could never clear them.
 - If no replica has the true entry any more, and an election that no checkpoint lists follows the foreign one, nothing contradicts it. If its run also begins with a break, the audit blames the sound run before it. Both need the loss of every good copy, which is outside promise D.
