@@ -29,7 +29,8 @@ T is the moment at which the disks were copied. A is a shard's leader, and B to 
 | A fleet goes back to before it grew | T, five nodes grow to 15. Each of the five missed that, is written off, or is put back whole, `node.peers.json` included. They hear none of the ten | The power fails at T | A fleet of five must restart |
 | A node trusts removed nodes | It loses its data and `node.peers.json`, and only they reach it | It is a founder at its first start, and they are the others | A founding must work |
 | A machine restored with its memory forgets a vote | A and B commit x with C. C goes back to before, and only D and E reach it | C was paused, x never reached it, and A and B died | A minority that is down must stop nothing |
-| An approval from just before a fork reads `interrupted` | It is approved, the machines are copied, and the original is given up within the minute | It is approved just after the copy, on the side that is given up | [No abandoned approval may stand](proving-the-fork.md) |
+| An approval from just before a fork reads `interrupted` | It is approved, the machines are copied, and the kept side ends before it has recorded that hash | It is approved just after the copy, on the side that is given up | [No abandoned approval may stand](proving-the-fork.md) |
+| An abandoned approval stands | It is approved after a snapshot with memory. The resumed side records no hash and no rotation, and the shard's disks come back | It is approved before the snapshot | A rollback keeps what its logs have |
 | A node of an abandoned time stops the live fleet | The fleet went back on purpose, and changed its roster | Its founders began again by mistake, and the caller's side is live | P3: to go on would fork every chain |
 | The feed repeats an outcome after a loss | The reader had it before the loss | The reader's branch had parted just before it | O: it never skips in silence |
 | A deadline that fast clocks had allowed is taken after them | Most clocks are fast for a spell | That time has passed in a suspension, and the clocks then fall behind | Nothing that is in order may be refused as too far ahead |

@@ -10,11 +10,11 @@ Losses and wrong answers come before any work on speed.
 
 | | State | Next step |
 |---|---|---|
-| V31 | A copy of a running fleet can win over its original. A tester found it, and 0.9.0 has it too | Design a cure. It has a test that is expected to fail |
-| M13 | The last minute before a fork is lost after a plain copy of disks. **That is worse than 0.9.0,** and is the price of deleting the rule that let abandoned approvals stand. Three remainders have no test | Give each a test, and then a cure or two executions |
+| V31 | [Mended](../consensus/storing-the-passage.md), at the price of a second wave for each rotation | Measure that on real nodes. The journal has a design that would cost a rotation nothing |
+| M13 | [Mended](../consensus/proving-the-fork.md#a-hash-for-each-outcome), but for what is now past the bounds | Try it on real processes |
 | V10 | The command line's veto [is mended](../clients/bugs/v10-a-veto-waited-for-a-chain.md) | Let the page and the libraries veto without the chain too |
 | Stamps at level 7 (T1) | [Mended](../consensus/stamps-at-level-7.md), but for a shard that has lost data and has a leader of 0.9.0 | Decide whether foundings on such a shard may wait for `finish-upgrade`, which would close it |
-| Lists after resumed machines | By reading, a list can still [pass over an item of an overwritten tail](../storage/bugs/d2-snapshots-reuse-outcome-numbers.md#a-list-trusted-a-date-that-resumed-machines-had-settled), if the two branches differ in no outcome | Write the failing test |
+| Lists after resumed machines | The overwritten tail is [mended](../storage/bugs/d2-snapshots-reuse-outcome-numbers.md#the-settled-date-is-no-longer-trusted). A sibling with no election is a known issue (D2) | Put the last open into the bookmark |
 
 ## Two regressions that are not traced
 
