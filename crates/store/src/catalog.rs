@@ -10,7 +10,7 @@ use crate::files::{FileName, encode};
 use crate::log::Location;
 use crate::marks::Marks;
 use crate::roll::{RollFile, Rolls};
-use crate::{GroupId, MAX_STATE_BYTES};
+use crate::{GroupId, MAX_STATE_BYTES, Shelved};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -57,6 +57,8 @@ pub enum Change {
     Backfill(Step),
     /// Names the roll for the heads to come. It concerns no group.
     Roll(RollFile),
+    /// Notes that the archive may reach back before the base. Only level 8 writes it.
+    Shelve(Shelved),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,6 +68,15 @@ pub struct CheckpointFile {
     pub index: u64,
     pub time_ms: u64,
     pub oldest_needed_index: u64,
+}
+
+impl CheckpointFile {
+    /// The time of a checkpoint that came from a peer. History is never dropped on its account.
+    pub const UNDATED: u64 = u64::MAX;
+
+    pub fn is_dated(&self) -> bool {
+        self.time_ms != Self::UNDATED
+    }
 }
 
 /// Consecutive sealed segments that each continue a group's log where the one before left off.
@@ -97,20 +108,37 @@ pub struct Group {
     /// Set until the history is whole: the runs up to this index are among what is still to be copied.
     #[serde(skip)]
     pub missing_runs_through: Option<u64>,
+    /// Only a group that is whole has this.
+    #[serde(skip)]
+    pub shelved: Option<Shelved>,
 }
 
 /// The fields of groups that format 1 did not have. They follow the rest, if there are any.
 type Additions = Vec<(GroupId, Arc<Vec<CopiedSegment>>, Option<u64>)>;
 
-/// The marks come last, if there are any.
+/// The marks follow those, and the shelved groups come last, if there are any.
 pub fn encode_catalog(Catalog { groups, marks, .. }: &Catalog) -> Vec<u8> {
     let additions = groups.iter().map(|(id, it)| (*id, it.copied.clone(), it.missing_runs_through));
     let additions: Additions = additions.filter(|it| !it.1.is_empty() || it.2.is_some()).collect();
-    match (additions.is_empty(), marks.is_empty()) {
+    let shelved = encode_shelved(groups);
+    match (additions.is_empty(), marks.is_empty() && shelved.is_empty()) {
         (true, true) => encode(groups),
         (false, true) => encode(&(groups, additions)),
-        (_, false) => encode(&(groups, additions, marks)),
+        (_, false) => [encode(&(groups, additions, marks)), shelved].concat(),
     }
+}
+
+/// Gives no bytes if no group is shelved.
+pub fn encode_shelved(groups: &Groups) -> Vec<u8> {
+    let shelved = Vec::from_iter(groups.iter().filter_map(|(id, it)| Some((id, it.shelved?))));
+    if shelved.is_empty() { Vec::new() } else { encode(&shelved) }
+}
+
+pub fn decode_shelved(bytes: &[u8], groups: &mut Groups) -> postcard::Result<()> {
+    for (id, shelved) in take_if_any::<Vec<(GroupId, Shelved)>>(bytes)?.0 {
+        groups.entry(id).or_default().shelved = Some(shelved);
+    }
+    Ok(())
 }
 
 fn take_if_any<T: Default + DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(T, &[u8])> {
@@ -124,7 +152,9 @@ pub fn decode_catalog(bytes: &[u8]) -> postcard::Result<Catalog> {
         let group = groups.entry(id).or_default();
         (group.copied, group.missing_runs_through) = (copied, missing_runs_through);
     }
-    Ok(Catalog { groups, marks: take_if_any(rest)?.0, ..Catalog::default() })
+    let (marks, rest) = take_if_any(rest)?;
+    decode_shelved(rest, &mut groups)?;
+    Ok(Catalog { groups, marks, ..Catalog::default() })
 }
 
 /// A group's entries in the tail segment.
@@ -235,6 +265,7 @@ impl Group {
                 (runs_through..base.index).contains(&older.index) && first <= older.index + 1
             }
             Step::WholeFromStart => first == 1,
+            Step::WholeFromShelf(_) => runs_through == 0,
         }
     }
 
@@ -250,6 +281,10 @@ impl Group {
             Step::Segment(segment) => Arc::make_mut(&mut self.copied).insert(0, segment),
             Step::Base(older) => drop(self.checkpoints.splice(..0, self.base.replace(older))),
             Step::WholeFromBase => self.forgo_history_before_base(released),
+            Step::WholeFromShelf(shelved) => {
+                self.forgo_history_before_base(released);
+                self.shelved = Some(shelved);
+            }
             Step::WholeFromStart => {
                 self.checkpoints.splice(..0, self.base.take());
                 self.missing_runs_through = None;
@@ -453,7 +488,9 @@ impl Catalog {
             }
             Change::AwaitHistory => {
                 group.missing_runs_through = Some(group.base.ok_or("there is no base")?.index);
+                group.shelved = None;
             }
+            Change::Shelve(shelved) => group.shelved = Some(shelved),
             Change::Backfill(ref step) => {
                 require(self.is_outline || group.admits(step), "history was copied out of order")?;
                 group.backfill(step.clone(), &mut self.released);

@@ -80,7 +80,7 @@ pub use repair::{Finality, Health, Loan, Lost, Scrub, Supply, Want};
 pub use snapshot::Snapshot;
 pub use store::{
     Base, Checkpoint, CopyCheck, FileSet, IndexWish, Leeway, Options, ReadOnlyDisk, Recovered,
-    RecoveredGroup, Salvage, Seam, SpoiltEntry, Store,
+    RecoveredGroup, Salvage, Seam, Shelved, SpoiltEntry, Store,
 };
 
 /// Names one of the logs in a store.

@@ -6,7 +6,7 @@
 //! pieces: stretches of the roll's list, and the items that the roll lacks.
 //!
 //! ```text
-//! head = 0xff * 10 rolls outline pieces
+//! head = 0xff * 10 rolls outline pieces [shelved groups]
 //! ```
 //!
 //! A head follows from the catalog and the roll alone, so a lost one can be made again byte for byte. A
@@ -17,7 +17,7 @@
 
 use crate::archive::Volume;
 use crate::backfill::CopiedSegment;
-use crate::catalog::{Catalog, Group, Groups, Span};
+use crate::catalog::{Catalog, Group, Groups, Span, decode_shelved, encode_shelved};
 use crate::files::{Dir, FileName, checksum, encode};
 use crate::marks::Marks;
 use crate::repair::Inspection;
@@ -156,7 +156,7 @@ impl Roll {
         let outline =
             catalog.groups.iter().map(|(id, it)| (id, it.outline(), it.missing_runs_through));
         let head = encode(&(rolls, Vec::from_iter(outline), (groups, marks)));
-        ([PREFIX, &head].concat(), items)
+        ([PREFIX, &head, &encode_shelved(&catalog.groups)].concat(), items)
     }
 }
 
@@ -219,14 +219,13 @@ pub struct Unjoined(Pieces);
 
 /// Reads the payload of a head that uses a roll, or gives nothing if it uses none.
 pub fn decode_head(payload: &[u8]) -> Option<postcard::Result<(Catalog, Unjoined)>> {
-    let head = postcard::from_bytes::<(Rolls, Outline, Pieces)>(payload.strip_prefix(PREFIX)?);
-    Some(head.map(|(rolls, outline, pieces)| {
+    let head = postcard::take_from_bytes::<(Rolls, Outline, Pieces)>(payload.strip_prefix(PREFIX)?);
+    Some(head.and_then(|((rolls, outline, pieces), rest)| {
         let whole =
             |(id, group, missing_runs_through)| (id, Group { missing_runs_through, ..group });
-        (
-            Catalog::in_outline(Groups::from_iter(outline.into_iter().map(whole)), rolls),
-            Unjoined(pieces),
-        )
+        let mut groups = Groups::from_iter(outline.into_iter().map(whole));
+        decode_shelved(rest, &mut groups)?;
+        Ok((Catalog::in_outline(groups, rolls), Unjoined(pieces)))
     }))
 }
 

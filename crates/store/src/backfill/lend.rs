@@ -4,6 +4,7 @@ use super::{Content, Cursor, Lack, Original, Piece, Source, Step};
 use crate::catalog::Group;
 use crate::files::{FileName, PREAMBLE_BYTES};
 use crate::{Error, Snapshot, Supply, checkpoint, unless_damaged};
+use quorate_planted::planted;
 use std::ops::Range;
 
 /// Entries lie scattered, so even this much keeps a reader for some milliseconds.
@@ -54,7 +55,14 @@ impl Loanable {
         let start = |file| Self::Frames(Source { opening, file }, 0);
         let is_whole = group.missing_runs_through.is_none();
         if is_whole && group.base.is_some_and(|base| base.index >= lack.base) {
-            return Ok(Self::Step(Step::WholeFromBase));
+            match group.shelved.filter(|_| !planted!("refill-skips-a-shelved-archive")) {
+                None => return Ok(Self::Step(Step::WholeFromBase)),
+                Some(it) if lack.runs_through == 0 => {
+                    return Ok(Self::Step(Step::WholeFromShelf(it)));
+                }
+                // Its runs from before the base come first.
+                Some(_) => {}
+            }
         }
         let own_missing = group.missing_runs_through.unwrap_or(0);
         if own_missing < lack.runs_through {

@@ -104,6 +104,8 @@ pub enum Step {
     WholeFromStart,
     /// No checkpoint after this index archived anything that is missing. The lender lacks the earlier runs too.
     NoRunsAfter(u64),
+    /// It has the whole archive, and the entries before the base are shelved.
+    WholeFromShelf(crate::Shelved),
 }
 
 /// A segment of one group's entries, in the form of a rewritten one.

@@ -4,7 +4,7 @@ use super::Store;
 use crate::backfill::Loanable;
 use crate::catalog::Group;
 use crate::repair::Source;
-use crate::{GroupId, Loan, Lost, Supply, Want};
+use crate::{GroupId, Loan, Lost, Shelved, Supply, Want};
 use std::ops::Range;
 
 impl Store {
@@ -57,6 +57,9 @@ fn reaches_back(group: &Group, lost: &Lost) -> bool {
     if let Some(missing) = group.missing_runs_through {
         return missing <= lost.after;
     }
+    let dropped_through =
+        |it: Shelved| it.empty_through.filter(|_| !it.has_every_run).map(|it| it.0);
     group.first_index() <= lost.first_index
+        || group.shelved.is_some_and(|it| dropped_through(it) <= Some(lost.after))
         || group.volumes.first().is_some_and(|oldest| oldest.last_index <= lost.after)
 }

@@ -176,3 +176,51 @@ fn copied_files_are_repaired_like_any_other() {
     assert!(store.health().repaired > 1 && store.health().damaged == 0);
     assert!(view(&store, GROUP).unwrap() == view(&peer, GROUP).unwrap());
 }
+
+/// Its entries up to 150 are kept elsewhere.
+fn shelved_peer(disk: &SimDisk, opening: u64) -> Store {
+    let mut store = open(disk, opening, Some(160));
+    live(&mut store, 1..=20);
+    store.shelve(GROUP, 1..156, 1000, false).unwrap();
+    store.flush().unwrap();
+    store
+}
+
+fn has_runs(store: &Store, stamps: RangeInclusive<u64>) -> bool {
+    stamps.into_iter().all(|it| store.get(GROUP, &stamped(it)).unwrap() == Some(entry(it)))
+}
+
+#[test]
+fn shelving_drops_only_old_entries_that_are_elsewhere_and_that_no_open_item_needs() {
+    let mut store = peer(1, Some(160), 20);
+    for (elsewhere, before_time_ms, first) in
+        [(2..999, 1000, 1), (1..999, 51, 31), (1..96, 1000, 91), (1..999, 1000, 181)]
+    {
+        store.shelve(GROUP, elsewhere, before_time_ms, false).unwrap();
+        store.flush().unwrap();
+        assert_eq!(store.first_index(GROUP), first);
+        assert!(has_runs(&store, 1..=200));
+    }
+    assert!(store.shelved(GROUP).unwrap().has_every_run);
+    store.trim_shelved_runs(GROUP, 60, 60);
+    assert!(!has_runs(&store, 60..=60) && has_runs(&store, 61..=200));
+    assert_eq!(store.archive_empty_through(GROUP), Some((60, 60)));
+    assert!(!store.shelved(GROUP).unwrap().has_every_run);
+}
+
+#[test]
+fn a_refill_from_a_shelved_peer_brings_the_whole_archive_and_no_shelved_entry() {
+    // The first has heads with rolls, and the second has none.
+    for (opening, ten) in [(1, 20), (2, 20), (1, 12)] {
+        let disk = SimDisk::new(opening);
+        live(&mut shelved_peer(&disk, opening), 21..=23);
+        disk.power_loss();
+        let (peer, mut store) = (open(&disk, opening, Some(160)), open(&SimDisk::new(9), 9, None));
+        refill(&mut store, ten);
+        live(&mut store, ten + 1..=23);
+        copy_all(&mut store, &peer);
+        assert_eq!(store.first_index(GROUP), 151.min(10 * ten + 1));
+        assert!(has_runs(&store, 1..=230));
+        assert!(store.shelved(GROUP).is_some_and(|it| Some(it) == peer.shelved(GROUP)));
+    }
+}

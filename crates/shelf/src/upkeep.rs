@@ -1,0 +1,82 @@
+//! Checks the packs that are stored, mends bad copies, and deletes what has expired.
+
+use crate::stores::PATIENCE;
+use crate::{Error, List, Pack, PackRef, Shelf};
+use bytes::Bytes;
+use quorate_protocol::{Name, ShardId};
+
+/// What the stores have of one pack.
+#[derive(Default)]
+pub struct Scrubbed {
+    /// A good copy, if any store has one.
+    pub good: Option<Pack>,
+    /// The stores that lack it, or give other bytes.
+    pub bad: Vec<Name>,
+    /// Why the others gave nothing.
+    pub failures: Vec<Error>,
+}
+
+impl Shelf {
+    /// Reads the whole pack from every store.
+    pub fn scrub(&self, shard: ShardId, pack: PackRef) -> Scrubbed {
+        let mut found = Scrubbed::default();
+        for (name, store) in &self.stores {
+            match self.whole_copy(*name, &**store, shard, &pack) {
+                Err(why) => found.failures.push(why),
+                Ok(copy)
+                    if found.good.as_ref().is_some_and(|it| Some(&it.object) == copy.as_ref()) => {}
+                Ok(copy) => match copy.and_then(|it| Pack::check(&self.key, pack, it)) {
+                    None => found.bad.push(*name),
+                    good => found.good = good,
+                },
+            }
+        }
+        found
+    }
+
+    /// Makes a pack again from its entries. One that has children needs its table from a store or the cache.
+    pub fn remake(&self, shard: ShardId, pack: PackRef, entries: &[Bytes]) -> Option<Pack> {
+        let table = if pack.height > 0 { Some(self.table(shard, &pack).ok()?) } else { None };
+        let children = table.as_ref().map_or(&[][..], |it| &it.children);
+        let made = Pack::new(&self.key, pack.first, entries, children, pack.height);
+        (made.reference == pack).then_some(made)
+    }
+
+    /// The packs of this list that end before the entry `kept_from`, and that a store may still have.
+    ///
+    /// Children come before their parents. So if deleting them in this order breaks off, the rest are found again.
+    pub fn expired(
+        &self,
+        shard: ShardId,
+        list: &List,
+        kept_from: u64,
+    ) -> Result<Vec<PackRef>, Error> {
+        let mut expired = Vec::new();
+        self.collect_expired(shard, list.roots(), kept_from, &mut expired).map(|()| expired)
+    }
+
+    fn collect_expired(
+        &self,
+        shard: ShardId,
+        siblings: &[PackRef],
+        kept_from: u64,
+        expired: &mut Vec<PackRef>,
+    ) -> Result<(), Error> {
+        for pack in siblings.iter().take_while(|it| it.reaches_from < kept_from) {
+            match self.table(shard, pack) {
+                Err(Error::Lost(_)) if pack.last < kept_from => continue,
+                table => self.collect_expired(shard, &table?.children, kept_from, expired)?,
+            }
+            expired.extend((pack.last < kept_from).then_some(pack));
+        }
+        Ok(())
+    }
+
+    /// Deletes a pack from every store.
+    pub fn delete(&self, shard: ShardId, pack: &PackRef) -> Result<(), Error> {
+        let object = self.name_of(shard, pack);
+        self.stores.iter().try_for_each(|(name, store)| {
+            store.delete(&object, PATIENCE).map_err(|why| Error::Failed(*name, why))
+        })
+    }
+}
