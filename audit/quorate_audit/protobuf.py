@@ -108,7 +108,7 @@ def _request(call: Call) -> Json:
         case "pending" | "inbox":
             return {"pending": given | {"topic": topic}}
         case _:
-            after = {name: given.pop(name) for name in ("generation", "sequence")}
+            after = {k: given.pop(k) for k in ("generation", "sequence", "hash") if k in given}
             return {"events": given | {"topic": topic, "after": after}}
 
 
