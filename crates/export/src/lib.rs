@@ -1,7 +1,8 @@
 //! Audit exports, the [`Report`] that makes a spreadsheet of them, and the [`timeline`] of who could sign.
 //!
 //! An export is one JSON value a line. It has a *section* for each committee: a header, the chain,
-//! each decision's certificate with the times of its votes, the proposals, and its [`Coverage`].
+//! each decision's certificate with the times of its votes, the proposals, any vouchers of a gate,
+//! and its [`Coverage`].
 
 #![warn(missing_docs)]
 
@@ -9,6 +10,7 @@ mod allowed;
 mod coverage;
 pub mod dates;
 pub mod listing;
+mod payments;
 mod report;
 mod section;
 mod spans;
@@ -17,6 +19,8 @@ pub mod verify;
 
 pub use allowed::AllowedGaps;
 pub use coverage::Coverage;
+pub use payments::Payments;
+pub use quorate_gate_api::Voucher;
 pub use report::Report;
 pub use section::{Entry, Summary};
 
@@ -26,7 +30,7 @@ use quorate_client::Client;
 use quorate_files::Draft;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
-use quorate_protocol::{Millis, Name, Refusal};
+use quorate_protocol::{Millis, Name, Reference, Refusal};
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Seek, Write};
 use std::{path::Path, sync::Arc};
@@ -58,6 +62,14 @@ pub trait Host {
         &self,
         receipt: &Receipt,
     ) -> impl Future<Output = Result<Option<Arc<RosterHistory>>>>;
+    /// The gate's word for what became of a vault's approval, if the program can get one.
+    fn voucher(
+        &self,
+        _vault: Name,
+        _reference: &Reference,
+    ) -> impl Future<Output = Result<Option<Voucher>>> {
+        async { Ok(None) }
+    }
     /// So many more decisions are written.
     fn note_progress(&self, decisions: usize);
 }

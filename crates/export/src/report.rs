@@ -4,7 +4,7 @@
 //! formula. So all that users wrote goes through [`as_text`].
 
 use crate::dates::{self, exact_time};
-use crate::{Coverage, Entry};
+use crate::{Coverage, Entry, Voucher};
 use anyhow::Result;
 use quorate_client::{visible, words};
 use quorate_crypto::PublicKey;
@@ -107,6 +107,7 @@ impl Sheet<'_> {
             }
             let value = value?;
             match serde_json::from_str(value.get()) {
+                Ok(Entry::Voucher(voucher)) => self.voucher(&voucher)?,
                 Ok(Entry::Unproven(view)) => self.unproven(&view)?,
                 Ok(Entry::Export { committee, .. }) => self.section = Some(committee),
                 Ok(Entry::End { coverage: Some(coverage), .. }) => self.gaps(&coverage)?,
@@ -184,6 +185,35 @@ impl Sheet<'_> {
         votes.try_for_each(|(at, (choice, by))| {
             add(words::verb(choice), by.key, voted_ms.get(at), row.clone())
         })
+    }
+
+    fn voucher(&mut self, voucher: &Voucher) -> Result<()> {
+        let vault =
+            self.report.committees.iter().find(|(_, (_, it))| it.genesis() == voucher.genesis);
+        let Some((&vault, (chain, _))) = vault else { anyhow::bail!("a file has changed") };
+        let (action, content) = match voucher.transaction {
+            None => ("never", String::new()),
+            Some(it) => (
+                "sign",
+                format!(
+                    "transaction {} on chain {}, nonce {} of {}",
+                    it.hash, it.chain, it.nonce, it.from
+                ),
+            ),
+        };
+        let (committee, reference) =
+            (short_text(Some(vault.as_str())), short_text(Some(voucher.reference.as_str())));
+        let row = Row {
+            committee,
+            kind: "payment",
+            action,
+            reference,
+            content,
+            id: voucher.id.to_string(),
+            ..Row::default()
+        };
+        let name = chain.links.iter().find_map(|it| it.epoch().name_of(&voucher.gate.key));
+        self.signed(row, vault, name, voucher.gate.key)
     }
 
     fn unproven(&mut self, view: &DecisionView) -> Result<()> {

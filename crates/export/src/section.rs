@@ -8,7 +8,8 @@
 
 use crate::coverage::Period;
 use crate::dates;
-use crate::{AllowedGaps, Coverage, Export, Host, Refused, listing, spans};
+use crate::payments::payable;
+use crate::{AllowedGaps, Coverage, Export, Host, Refused, Voucher, listing, spans};
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
 use quorate_client::Client;
@@ -20,13 +21,15 @@ use quorate_protocol::listing::{Listing, ListingScope};
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::reply::{DecisionView, GapCause, Items, Outcome, ProposalView};
 use quorate_protocol::stream::{Ending, FeedQuery, Selection};
-use quorate_protocol::{EpochNumber, Failure, Id, Millis, Name, Refusal};
+use quorate_protocol::{EpochNumber, Failure, Id, Millis, Name, Reference, Refusal};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, ops::Range, sync::Arc};
 use tokio::task::spawn_blocking;
 
 /// Certificates that are asked for at once.
 const IN_FLIGHT: usize = 128;
+/// The same for vouchers, of which each costs a relay some calls to its Ethereum node.
+const VOUCHERS_IN_FLIGHT: usize = 8;
 /// Pages that are being turned into JSON, or wait to be written.
 const PAGES_AHEAD: usize = 4;
 
@@ -44,6 +47,8 @@ pub enum Entry {
     Proposal(Box<ProposalView>),
     /// One page of the signed list of the period's decisions.
     Listing(Box<Listing>),
+    /// A gate's word for what became of an approval.
+    Voucher(Box<Voucher>),
     /// A decision whose signatures are past the retention period.
     Unproven(Box<DecisionView>),
     /// Counts the values before it, so that a file cut short is noticed.
@@ -61,6 +66,8 @@ struct Section<'a, H> {
     /// The keys of the receipts so far, and the last history written for them.
     shown: HashSet<PublicKey>,
     history: Option<Arc<RosterHistory>>,
+    /// Those of the approvals so far that a gate may have paid.
+    references: Vec<Reference>,
 }
 
 impl<H: Host> Section<'_, H> {
@@ -97,6 +104,7 @@ impl<H: Host> Section<'_, H> {
                 certificates.iter().try_for_each(|it| append_line(it, &mut text))?;
                 anyhow::Ok((
                     certificates.first().map(|it| it.receipt.clone()),
+                    Vec::from_iter(certificates.iter().filter_map(payable).cloned()),
                     certificates.len(),
                     text,
                 ))
@@ -105,7 +113,8 @@ impl<H: Host> Section<'_, H> {
         let mut encoded = pages.map(encode).buffer_unordered(PAGES_AHEAD);
         while let Some(page) = encoded.next().await {
             // One node gives a whole page.
-            if let (Some(receipt), lines, text) = page?? {
+            if let (Some(receipt), references, lines, text) = page?? {
+                self.references.extend(references);
                 self.introduce(&receipt).await?;
                 self.lines += lines as u64;
                 (self.append)(&text)?;
@@ -114,6 +123,17 @@ impl<H: Host> Section<'_, H> {
         }
         drop(encoded);
         Ok(written)
+    }
+
+    async fn add_vouchers(&mut self, vault: Name) -> Result<()> {
+        let (host, references) = (self.host, std::mem::take(&mut self.references));
+        let mut vouchers = stream::iter(&references)
+            .map(|it| host.voucher(vault, it))
+            .buffered(VOUCHERS_IN_FLIGHT);
+        while let Some(voucher) = vouchers.next().await.transpose()? {
+            voucher.into_iter().try_for_each(|it| self.add(&Entry::Voucher(it.into())))?;
+        }
+        Ok(())
     }
 
     fn add(&mut self, value: &impl Serialize) -> Result<()> {
@@ -279,7 +299,14 @@ impl Export {
             None => Period::of(asked, &page),
         };
         let dates = period.dates.clone();
-        let mut export = Section { host, append, lines: 0, shown: HashSet::new(), history: None };
+        let mut export = Section {
+            host,
+            append,
+            lines: 0,
+            shown: HashSet::new(),
+            history: None,
+            references: Vec::new(),
+        };
         export.add(&Entry::Export {
             version: Version,
             committee,
@@ -336,6 +363,7 @@ impl Export {
                     }
                     export.introduce(&certificate.receipt).await?;
                     export.add(&certificate)?;
+                    export.references.extend(payable(&certificate).cloned());
                     host.note_progress(1);
                 }
                 Ok(Err(view)) => {
@@ -355,6 +383,7 @@ impl Export {
                 Err(why) => return Err(why.into()),
             }
         }
+        export.add_vouchers(committee).await?;
         views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
         let (mut coverage, last_listing) = contents.coverage().await?;
         for listing in listed.listings.into_iter().chain([last_listing]) {

@@ -51,20 +51,26 @@ impl Voucher {
         [&head[..], &number(chain), &from.0, &number(nonce), &hash.0].concat()
     }
 
-    /// Whether it is signed by a gate of the vault. `chain` is the vault's verified epochs, oldest first.
-    ///
-    /// A gate is the last clause of a rule, all alone, in an epoch with a policy. Its key must not be revoked.
+    /// Whether it [is by a gate](Self::is_by_a_gate) whose key the vault has not revoked.
     pub fn is_valid<'a>(&self, chain: impl IntoIterator<Item = &'a Epoch>) -> bool {
-        let (Endorsement { key, signature }, chain) = (&self.gate, Vec::from_iter(chain));
-        let is_gate = |epoch: &&Epoch| {
+        let chain = Vec::from_iter(chain);
+        chain.last().is_some_and(|live| !live.has_revoked(&self.gate.key))
+            && self.is_by_a_gate(chain)
+    }
+
+    /// Whether a gate of the vault has signed it. `chain` is the vault's verified epochs, oldest first.
+    ///
+    /// A gate is the last clause of a rule, all alone, in an epoch with a policy.
+    pub fn is_by_a_gate<'a>(&self, chain: impl IntoIterator<Item = &'a Epoch>) -> bool {
+        let Endorsement { key, signature } = &self.gate;
+        let is_gate = |epoch: &Epoch| {
             let (config, name) = (epoch.config(), Vec::from_iter(epoch.name_of(key)));
             let mut last_clauses = config.rules.iter().filter_map(|it| it.clauses.last());
-            config.policy.is_some() && last_clauses.any(|it| it.members == name)
+            let is_vault = epoch.genesis() == self.genesis && config.policy.is_some();
+            is_vault && last_clauses.any(|it| it.members == name)
         };
         let message = Self::message(self.genesis, &self.reference, self.id, self.transaction);
-        chain.last().is_some_and(|live| live.genesis() == self.genesis && !live.has_revoked(key))
-            && chain.iter().any(is_gate)
-            && key.verify(&message, signature)
+        chain.into_iter().any(is_gate) && key.verify(&message, signature)
     }
 }
 

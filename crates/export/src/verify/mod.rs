@@ -8,7 +8,7 @@ mod reading;
 pub use holds::Held;
 
 use crate::timeline::{Past, Signers, Unanswered, When};
-use crate::{AllowedGaps, Coverage, Refused, Report};
+use crate::{AllowedGaps, Coverage, Payments, Refused, Report};
 use anyhow::Result;
 use holds::{Holds, Standing};
 use quorate_client::ClusterFile;
@@ -58,6 +58,9 @@ pub struct Findings {
     pub epochs: usize,
     /// Certificates, by outcome.
     pub decisions: BTreeMap<String, usize>,
+    /// What the vouchers of its gate show.
+    #[serde(skip_serializing_if = "Payments::is_empty")]
+    pub payments: Payments,
     /// When the latest decision that each key signed was opened.
     pub last_signed_ms: BTreeMap<PublicKey, Millis>,
     /// What each export says of its own completeness, if anything. No signature vouches for it.

@@ -2,7 +2,7 @@
 //! one path, and an export of any size is read a value at a time.
 
 use super::{Findings, holds::Holds, usage};
-use crate::{Coverage, Entry};
+use crate::{Coverage, Entry, Payments, Voucher};
 use anyhow::{Context, Result, bail};
 use quorate_client::ClusterFile;
 use quorate_client::completeness::Section;
@@ -135,6 +135,9 @@ impl<'a> Verifier<'a> {
                     self.section.decisions.entry(view.id).or_default();
                     self.unproven += 1;
                 }
+                Some(Entry::Voucher(it)) => {
+                    self.take_voucher(&it).with_context(|| format!("entry {}", read + 1))?
+                }
                 Some(Entry::Proposal(_)) | None => {}
             }
             read += 1;
@@ -217,6 +220,7 @@ impl<'a> Verifier<'a> {
                 is_chosen,
                 epochs,
                 decisions,
+                payments: Payments::default(),
                 last_signed_ms,
                 exports,
                 completeness: Vec::new(),
@@ -230,6 +234,25 @@ impl<'a> Verifier<'a> {
             },
         );
         Ok(())
+    }
+
+    fn take_voucher(&mut self, voucher: &Voucher) -> Result<()> {
+        let is_own = |it: &&mut Findings| {
+            voucher.is_by_a_gate(it.chain.links.iter().map(|link| &**link.epoch()))
+        };
+        let found =
+            self.committees.values_mut().filter(|it| it.genesis == voucher.genesis).find(is_own);
+        let findings = found.ok_or_else(|| {
+            unverified("the voucher is not signed by a gate of a vault in these files")
+        })?;
+        // A thief may have made it, so its approval counts as having none.
+        if findings.last().has_revoked(&voucher.gate.key) || findings.payments.add(voucher) {
+            return Ok(());
+        }
+        Err(unverified(format!(
+            "two vouchers disagree on the reference {:?}",
+            voucher.reference.as_str()
+        )))
     }
 
     fn take_certificate(&mut self, certificate: Certificate) -> Result<()> {
@@ -254,6 +277,7 @@ impl<'a> Verifier<'a> {
         if outcome != Outcome::Approved {
             self.not_approved = Some(outcome);
         }
+        findings.payments.note(&certificate);
         let id = open.id();
         let shown = self.section.decisions.entry(id).or_default();
         *shown = shown.iter().copied().chain([outcome]).max_by_key(|it| firmness(*it));

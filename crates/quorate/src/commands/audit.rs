@@ -8,10 +8,11 @@ use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use quorate_client::Client;
-use quorate_export::{AllowedGaps, Coverage, Export, Host, Summary, dates};
+use quorate_export::{AllowedGaps, Coverage, Export, Host, Summary, Voucher, dates};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
-use quorate_protocol::{Millis, Name};
+use quorate_protocol::{Millis, Name, Reference};
+use quorate_relay::status::RelayClient;
 use quorate_session::error::all_reached;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -38,6 +39,9 @@ pub enum Command {
         /// Then verify it, and write a row for each signature to this spreadsheet
         #[arg(long, value_name = "FILE", value_parser = files::new_path)]
         csv: Option<PathBuf>,
+        /// Link each approval of a vault to its transaction, by the gate's voucher from this relay
+        #[arg(long, env = "QUORATE_RELAY", value_name = "URL")]
+        relay: Option<String>,
         /// Only decisions that may have opened at or after this time, such as 2027-01-01 (UTC) or 2027-01-01T09:30:00+01:00
         #[arg(long, value_name = "TIME", value_parser = dates::parse)]
         since: Option<Millis>,
@@ -59,6 +63,7 @@ pub enum Command {
 struct Desk<'a> {
     session: &'a Session,
     client: &'a Client,
+    relay: Option<RelayClient>,
     progress: ProgressBar,
 }
 
@@ -75,6 +80,11 @@ impl Host for Desk<'_> {
         self.session.history_for(receipt).await
     }
 
+    async fn voucher(&self, vault: Name, reference: &Reference) -> Result<Option<Voucher>> {
+        let Some(relay) = &self.relay else { return Ok(None) };
+        Ok(relay.status(vault, reference).await?.voucher)
+    }
+
     fn note_progress(&self, decisions: usize) {
         self.progress.inc(decisions as u64);
         let done = count(self.progress.position() as usize, "decision");
@@ -83,8 +93,18 @@ impl Host for Desk<'_> {
 }
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
-    let Command::Export { committees, prefix, all, out, csv, since, after, until, allow_gaps } =
-        command;
+    let Command::Export {
+        committees,
+        prefix,
+        all,
+        out,
+        csv,
+        relay,
+        since,
+        after,
+        until,
+        allow_gaps,
+    } = command;
     if csv.as_deref().map(std::path::absolute).transpose()? == Some(std::path::absolute(&out)?) {
         return Err(usage("--out and --csv need a file each"));
     }
@@ -111,7 +131,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     let after = after.map(read).transpose()?.unwrap_or_default();
     let allow_gaps = allow_gaps.unwrap_or_default();
     let export = Export { committees, since_ms: since, until_ms: until, after, allow_gaps };
-    let desk = Desk { session, client, progress: terminal::progress("exporting", None) };
+    let relay = relay.as_deref().map(RelayClient::new).transpose()?;
+    let desk = Desk { session, client, relay, progress: terminal::progress("exporting", None) };
     let sections = export.write(&desk, &out).await?;
     drop(desk);
     csv.iter().try_for_each(|csv| verify::write_report(session, &out, csv))?;

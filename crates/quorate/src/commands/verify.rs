@@ -202,6 +202,7 @@ fn describe_findings(findings: &Findings, with_signers: bool) -> String {
         let headings = ["MEMBER", "EPOCHS", "LAST DECISION SIGNED", "KEY"];
         signers = terminal::indent(&terminal::listing(headings, seats(findings), ""));
     }
+    facts.extend(findings.payments.facts().into_iter().map(|it| ("payments", it)));
     facts.extend(findings.completeness.iter().map(|it| {
         let verdict = match it {
             Completeness::Verified { from_ms, until_ms } => {
