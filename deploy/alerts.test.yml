@@ -286,3 +286,21 @@ tests:
           - { labels: '{alertname="QuorateSignerMissingDecisions"}', value: 1 }
           - { labels: '{alertname="QuorateExecutorUnhealthy"}', value: 1 }
           - { labels: '{alertname="QuorateApprovalsHeld"}', value: 1 }
+
+  - name: a relay is well, and then its payments go wrong in every way
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x30 }
+      - { series: 'quorate_relay_healthy{instance="r"}', values: 1x10 0x19 }
+      - { series: 'quorate_relay_alarms_total{instance="r"}', values: 0x19 1x10 }
+      - { series: 'quorate_relay_oldest_held_seconds{instance="r"}', values: 0x10 0+60x19 }
+      - { series: 'quorate_relay_oldest_unmined_seconds{instance="r"}', values: 30x10 30+60x19 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="QuorateRelayUnhealthy"}', value: 1 }
+          - { labels: '{alertname="QuorateRelayAlarm"}', value: 1 }
+          - { labels: '{alertname="QuorateGateHolding"}', value: 1 }
+          - { labels: '{alertname="QuorateTransactionUnmined"}', value: 1 }

@@ -254,3 +254,28 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The executor at {{ $labels.instance }} holds approvals, until a thaw or until an operator settles them."
+
+      - alert: QuorateRelayUnhealthy
+        expr: quorate_relay_healthy == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The relay at {{ $labels.instance }} or its gate may not be paying. Its /healthz says why."
+
+      - alert: QuorateRelayAlarm
+        expr: increase(quorate_relay_alarms_total[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A payment needs a person. Look for ALARM in the log of the relay at {{ $labels.instance }}."
+
+      - alert: QuorateGateHolding
+        expr: quorate_relay_oldest_held_seconds > 600
+        labels: { severity: warning }
+        annotations:
+          summary: "The gate behind {{ $labels.instance }} holds a transfer that has its approvals. The relay's log says why."
+
+      - alert: QuorateTransactionUnmined
+        expr: quorate_relay_oldest_unmined_seconds > 600
+        labels: { severity: warning }
+        annotations:
+          summary: "A transaction of {{ $labels.instance }} is not being mined, and holds up its vault's later ones."

@@ -15,5 +15,5 @@ scrape_configs:
       - targets: ["10.0.1.10:7401", "10.0.1.10:7403", "10.0.2.10:7401"]
   - job_name: quorate-daemons
     static_configs:
-      # The `--listen` address of each signer and executor.
+      # The `--listen` address of each signer, executor and relay.
       - targets: ["10.0.3.10:9100"]
