@@ -51,6 +51,8 @@ fn the_example_alerts_name_only_metrics_that_exist() {
     network.cluster.start(1).unwrap();
     let metrics = network.get(0, "/metrics") + &network.get(1, "/metrics");
     let alerts = include_str!("../../../../deploy/alerts.yml");
+    // `tests/vaults` looks for those of the daemons.
+    let alerts = alerts.split_once("- name: quorate-daemons").unwrap().0;
     let rules = alerts.lines().filter(|line| !line.contains("summary:"));
     let words = rules.flat_map(|line| line.split(|c: char| !c.is_ascii_alphanumeric() && c != '_'));
     // These need TLS, a refusal and a limit in use. The test with a real Prometheus looks for all.

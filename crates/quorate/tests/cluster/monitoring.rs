@@ -17,7 +17,7 @@ struct Prometheus {
 }
 
 impl Prometheus {
-    /// Only the targets and the times differ from what is shipped.
+    /// Only the targets and the times differ from what is shipped. No daemon runs, so none is scraped.
     fn start(network: &Network) -> Self {
         let dir = network.dir.path().join("net");
         let nodes = network.cluster.status();
@@ -25,7 +25,8 @@ impl Prometheus {
         let edit = |text: &str, pattern, by: &str| {
             Regex::new(pattern).unwrap().replace_all(text, by).into_owned()
         };
-        let scraping = edit(SCRAPING, r"targets: .*", &format!("targets: {targets:?}"));
+        let of_nodes = SCRAPING.split_once("  - job_name: quorate-daemons").unwrap().0;
+        let scraping = edit(of_nodes, r"targets: .*", &format!("targets: {targets:?}"));
         fs::write(dir.join("prometheus.yml"), scraping.replace("15s", "1s")).unwrap();
         fs::write(dir.join("alerts.yml"), edit(ALERTS, r"for: \d+.", "for: 0s")).unwrap();
         let address = format!("127.0.0.1:{}", reserve_ports(1).unwrap()[0]);
@@ -84,8 +85,9 @@ fn prometheus_scrapes_a_fleet_behind_tls_fills_the_dashboard_and_alerts() {
     let queries = queries.map(|it| it["expr"].as_str().unwrap().replace("$__rate_interval", "1m"));
     // A node has `quorate_unready` only while it is not ready.
     let metrics = Regex::new(r"quorate_\w+").unwrap();
-    let metrics =
-        metrics.find_iter(ALERTS).map(|it| format!("last_over_time({}[1h])", it.as_str()));
+    let metrics = metrics
+        .find_iter(ALERTS.split_once("- name: quorate-daemons").unwrap().0)
+        .map(|it| format!("last_over_time({}[1h])", it.as_str()));
     for query in queries.chain(metrics.filter(|name| !name.contains("quorate_unready"))) {
         until(&query, || {
             prometheus.has_data(&query) || {

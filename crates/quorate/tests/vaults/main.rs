@@ -1,5 +1,6 @@
 //! Vaults with real processes: a node, the gate on SoftHSM, the relay, and a local Ethereum chain.
 
+mod alerts;
 mod audits;
 #[path = "../desk/mod.rs"]
 mod desk;

@@ -98,14 +98,6 @@ fn a_transfer_that_cannot_be_mined_is_not_signed_and_holds_up_no_other() {
             .ok_or(String::new())
     });
 
-    let (served, alerts) = (rig.desk.ok(&metrics), include_str!("../../../../deploy/alerts.yml"));
-    let words = alerts.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
-    let names = Vec::from_iter(words.filter(|it| it.starts_with("quorate_relay_")));
-    assert!(
-        !names.is_empty() && names.iter().all(|it| served.contains(&format!("\n{it} "))),
-        "{served}"
-    );
-
     rig.rpc("anvil_setNextBlockBaseFeePerGas", json!([format!("{:#x}", 200_000_000_000u64)]));
     rig.rpc("evm_mine", json!([]));
     rig.await_status("large", "gas costs more than");
