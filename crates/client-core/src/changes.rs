@@ -1,6 +1,6 @@
 //! A committee's next configuration, spelled as changes to the live one.
 
-use quorate_crypto::PublicKey;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::{
     Config, EpochError, Guardian, Member, Millis, Name, RecoveryQuorum, Rule, Safeguards, Weight,
 };
@@ -16,7 +16,7 @@ pub struct Changes {
     pub add: Vec<Member>,
     /// New guardians.
     pub guardians: Vec<Guardian>,
-    /// Members or guardians who leave. A member leaves its clauses too.
+    /// Members or guardians who leave. A member leaves its clauses and the stoppers too.
     pub remove: Vec<Name>,
     /// Members or guardians who get a new key.
     pub rekey: Vec<(Name, PublicKey)>,
@@ -28,6 +28,14 @@ pub struct Changes {
     pub rules: Vec<Rule>,
     /// Rules that end. After the last, `threshold` must be given.
     pub remove_rules: Vec<Name>,
+    /// The hash of a new policy's document.
+    pub policy: Option<Hash>,
+    /// Ends the policy, after which a gate pays nothing.
+    pub remove_policy: bool,
+    /// Members who may now stop any decision.
+    pub stoppers: Vec<Name>,
+    /// Members who no longer may.
+    pub remove_stoppers: Vec<Name>,
     pub threshold: Option<Weight>,
     pub rotation_threshold: Option<Weight>,
     /// `Some(None)` goes back to the default.
@@ -51,6 +59,8 @@ pub enum ChangeError {
     NoGuardian,
     #[error("there is no rule named {0}")]
     NoSuchRule(Name),
+    #[error("{0} is not a stopper")]
+    NoSuchStopper(Name),
     #[error(
         "no rotation threshold is safe for these rules: either one clause can rotate another away, or one member can block their own removal. Give weight to more members outside the heaviest clause, or choose the rotation threshold yourself"
     )]
@@ -89,6 +99,8 @@ impl Changes {
             member(&mut config, *name)?.may_open = *may_open;
         }
         self.change_rules(&mut config)?;
+        self.change_stoppers(&mut config)?;
+        config.policy = self.policy.or(config.policy.filter(|_| !self.remove_policy));
         let kept = if config.rules.is_empty() { config.threshold } else { 0 };
         config.threshold = self.threshold.unwrap_or(kept);
         config.max_life_ms = self.max_life_ms.unwrap_or(config.max_life_ms);
@@ -102,6 +114,19 @@ impl Changes {
         config.stop_threshold = self.stop_threshold.unwrap_or(kept);
         config.safeguards = self.safeguards(before, &config, guardians)?;
         Ok(config)
+    }
+
+    fn change_stoppers(&self, config: &mut Config) -> Result<(), ChangeError> {
+        for name in &self.remove_stoppers {
+            let removed = config.stoppers.extract_if(.., |it| it == name).next();
+            removed.ok_or(ChangeError::NoSuchStopper(*name))?;
+        }
+        config.stoppers.retain(|name| config.members.iter().any(|it| it.name == *name));
+        for name in &self.stoppers {
+            member(config, *name)?;
+            config.stoppers.extend(Some(*name).filter(|it| !config.stoppers.contains(it)));
+        }
+        Ok(())
     }
 
     fn change_rules(&self, config: &mut Config) -> Result<(), ChangeError> {

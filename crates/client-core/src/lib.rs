@@ -14,6 +14,7 @@
 //! - [`Doubts`] are the writes of which a copy may still take effect. [`references`] make an open safe to repeat.
 //! - [`Changes`] spell a committee's next configuration, and [`retirement`] plans the votes that drop a key.
 //! - [`visible`] and [`words`] show a person all that a signature would cover.
+//! - [`Policies`] are the documents behind the hashes in epochs. Nobody backs a new hash without one.
 //! - [`written`] reads configurations as people write them. A [`plan`] changes thousands at once.
 //!
 //! Left to each host: choosing nodes, timeouts, keys and storage. `journal/clients/client-core.md` says why.
@@ -30,6 +31,7 @@ mod holds;
 pub mod leavers;
 mod permit;
 pub mod plan;
+mod policies;
 pub mod references;
 pub mod retirement;
 mod returners;
@@ -46,6 +48,7 @@ pub use doubts::Doubts;
 pub use error::Error;
 pub use holds::{Held, HoldCause};
 pub use permit::{Moment, PERMIT_MS, Permit, Permits};
+pub use policies::{Payment, Policies};
 pub use service::{Live, Place, Service};
 pub use trust::{
     Attested, Challenge, Committee, Committees, Fleet, Learned, Reader, Roster, VerifiedCertificate,

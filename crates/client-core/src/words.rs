@@ -117,8 +117,12 @@ pub fn suspect(suspect: &Suspect, config: &Config) -> String {
 
 fn role(member: &Member, config: &Config) -> String {
     match (member.weight, member.may_open) {
-        (0, _) if config.clauses().all(|it| !it.members.contains(&member.name)) => {
-            "opens only".into()
+        (0, may_open) if config.clauses().all(|it| !it.members.contains(&member.name)) => {
+            match (may_open, config.stoppers.contains(&member.name)) {
+                (true, true) => "opens and stops only".into(),
+                (false, true) => "stops only".into(),
+                (_, false) => "opens only".into(),
+            }
         }
         (weight, true) => format!("weight {weight}"),
         (weight, false) => format!("weight {weight}, cannot open"),
@@ -168,7 +172,16 @@ pub fn facts(config: &Config) -> Vec<(&'static str, String)> {
         config.has_revoked_any().then(|| ("revoked", count(config.revoked_keys().count(), "key")));
     let stop = config.stop_threshold.map(|it| ("stops", format!("at reports of weight {it}")));
     let named = config.rules.iter().map(|it| rule(it.name, config));
-    named.chain(rules).chain(stop).chain(safeguards(config)).chain(revoked).collect()
+    let policy = config.policy.map(|it| ("policy", it.to_string()));
+    let stoppers = (!config.stoppers.is_empty()).then(|| ("stoppers", list(&config.stoppers)));
+    named
+        .chain(policy)
+        .chain(stoppers)
+        .chain(rules)
+        .chain(stop)
+        .chain(safeguards(config))
+        .chain(revoked)
+        .collect()
 }
 
 fn safeguards(config: &Config) -> Vec<(&'static str, String)> {
@@ -281,6 +294,22 @@ pub fn changes(old: &Config, new: &Config) -> Vec<Row> {
             Some(was) => row("~", &what, change_of_rule(was, rule)),
             None => row("+", &what, rule.condition()),
         }
+    }
+    for (mark, from, to) in [("-", old, new), ("+", new, old)] {
+        for name in from.stoppers.iter().filter(|it| !to.stoppers.contains(it)) {
+            let can = if mark == "+" { "can" } else { "can no longer" };
+            row(mark, &format!("stopper {name}"), format!("{can} stop any open decision"));
+        }
+    }
+    match (old.policy, new.policy) {
+        (None, Some(is)) => row("+", &"policy", is.to_string()),
+        (Some(was), Some(is)) if was != is => {
+            row("~", &"policy", format!("{was:.SHOWN_DIGITS$} -> {is:.SHOWN_DIGITS$}"))
+        }
+        (Some(was), None) => {
+            row("!", &"END the policy", format!("{was}; a gate then pays nothing"))
+        }
+        _ => {}
     }
     for key in new.revoked.difference(&old.revoked) {
         let holder = before.iter().find(|was| was.2.identity() == key.identity());

@@ -1,10 +1,11 @@
 //! Configurations as people write them: one committee's, or a list of thousands.
 //!
-//! What a file leaves out takes its default, as at a founding. The host reads the file, and the keys that it names.
+//! What a file leaves out takes its default, as at a founding. Only the policy and a freeze stay as they are,
+//! so that a file for a recovery needs neither. The host reads the file, and the keys and the policy that it names.
 
 use crate::error::{invalid, require};
 use crate::{Changes, Error};
-use quorate_crypto::PublicKey;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::{
     Config, Guardian, Member, Millis, Name, NameError, Rule, RuleError, Weight,
 };
@@ -18,6 +19,17 @@ const SHORTEST_LIFE_MS: Millis = 60_000;
 
 /// Gives the key that a text spells, or that is in the file which it names.
 pub type ReadKey<'a> = &'a dyn Fn(&str) -> Result<PublicKey, String>;
+
+/// Gives the hash of the policy that is in the file which a text names.
+pub type ReadPolicy<'a> = &'a dyn Fn(&str) -> Result<Hash, String>;
+
+/// A file, the hash itself, or `none`.
+pub fn policy(text: &str, read_policy: ReadPolicy<'_>) -> Result<Option<Hash>, String> {
+    match text.trim() {
+        "none" => Ok(None),
+        text => text.parse().or_else(|_| read_policy(text)).map(Some),
+    }
+}
 
 /// Names have one case, so `Alice` is `alice`.
 pub fn name(text: &str) -> Result<Name, NameError> {
@@ -59,6 +71,10 @@ pub struct Layout {
     /// The clauses of each, by its name.
     #[serde(default)]
     rules: BTreeMap<String, String>,
+    policy: Option<String>,
+    /// Members, or groups of them.
+    #[serde(default)]
+    stoppers: Vec<String>,
     rotation_threshold: Option<Weight>,
     stop_threshold: Option<Weight>,
     max_life: Option<String>,
@@ -119,12 +135,13 @@ impl List {
 }
 
 impl Layout {
-    /// Unless it says so itself, it is frozen if its committee `is_frozen`.
+    /// Unless it says so itself, it has the policy of `live`, and is frozen if that is.
     pub fn config(
         &self,
         people: &People,
         read_key: ReadKey<'_>,
-        is_frozen: bool,
+        read_policy: ReadPolicy<'_>,
+        live: &Config,
     ) -> Result<Config, Error> {
         check_version(self.version)?;
         require!(
@@ -148,13 +165,18 @@ impl Layout {
                     parse: fn(&str) -> Result<Millis, String>| {
             text.as_deref().map(parse).transpose().map_err(|why| invalid(format!("{field}: {why}")))
         };
+        let chosen = self.policy.as_deref().map(|it| policy(it, read_policy)).transpose();
+        let stoppers = self.stoppers.iter().map(|it| name(it).map_err(invalid));
+        let stoppers = stoppers.collect::<Result<Vec<_>, _>>()?;
         let changes = Changes {
             guardians,
+            policy: chosen.map_err(invalid)?.unwrap_or(live.policy),
+            stoppers: stoppers.iter().flat_map(|it| people.meant_by(it)).collect(),
             rules: self.rules.iter().map(|it| people.rule(it)).collect::<Result<_, _>>()?,
             rotation_threshold: self.rotation_threshold,
             stop_threshold: Some(self.stop_threshold),
             max_life_ms: span("max_life", &self.max_life, millis)?,
-            frozen: self.frozen.or(Some(is_frozen)),
+            frozen: self.frozen.or(Some(live.frozen)),
             rotation_delay_ms: span("rotation_delay", &self.rotation_delay, delay)?,
             veto_threshold: self.veto_threshold,
             recovery_threshold: self.recovery_threshold,
@@ -194,14 +216,17 @@ impl People {
     /// With the people of each group in its place.
     fn rule(&self, (name, clauses): (&String, &String)) -> Result<Rule, Error> {
         let mut rule = rule(&format!("{name}={clauses}")).map_err(invalid)?;
-        let meant = |name: &Name| match self.0.get(name) {
-            Some(people) => people.iter().map(|(name, _)| *name).collect(),
-            None => vec![*name],
-        };
         for clause in &mut rule.clauses {
-            clause.members = clause.members.iter().flat_map(meant).collect();
+            clause.members = clause.members.iter().flat_map(|it| self.meant_by(it)).collect();
         }
         Ok(rule)
+    }
+
+    fn meant_by(&self, name: &Name) -> Vec<Name> {
+        match self.0.get(name) {
+            Some(people) => people.iter().map(|(name, _)| *name).collect(),
+            None => vec![*name],
+        }
     }
 }
 

@@ -11,6 +11,7 @@ mod choices;
 mod distrust;
 mod lineage;
 mod parsed;
+pub mod policies;
 
 pub use distrust::{Distrust, contradiction, epoch_in, last_epoch, proof_error, unverified};
 

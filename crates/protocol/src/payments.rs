@@ -70,6 +70,13 @@ impl Certificate {
         let by = self.withdrawal.as_ref().filter(|by| by.key != self.open.body.opener)?;
         self.epoch.name_of(&by.key).filter(|_| self.outcome == Outcome::Withdrawn)
     }
+
+    /// Each member who gave a reason with a rejection, and that reason. Escape it before it is shown.
+    pub fn reasons(&self) -> impl Iterator<Item = (Name, &str)> {
+        self.rejections
+            .iter()
+            .filter_map(|by| self.epoch.name_of(&by.key).zip(by.signature.reason()))
+    }
 }
 
 impl DecisionView {

@@ -131,7 +131,8 @@ pub enum Outcome {
     Interrupted = 7,
     /// Proposals only.
     Vetoed = 8,
-    /// A thaw or a pardon only: a key that it neither revokes nor pardons was reported while it was open.
+    /// A thaw or a pardon: a key that it neither revokes nor pardons was reported while it was open.
+    /// A change of policy: it would have made a waiting revocation stale.
     Barred = 9,
     /// Made by a client: it has ended in a way that only a newer release knows.
     #[schemars(skip)]

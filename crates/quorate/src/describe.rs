@@ -1,11 +1,11 @@
 //! Epochs, changes, payloads and times, in words.
 
 use crate::terminal::{indent, table};
-use quorate_client::{Held, now_ms, visible, words};
+use quorate_client::{Held, Payment, Policies, now_ms, visible, words};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Cast, DecisionView, LockView, Outcome, ProposalView, Tally};
 use quorate_protocol::{
-    Choice, ClauseCount, Epoch, JointTally, Millis, Payload, Succession, Suspect, Terms,
+    Choice, ClauseCount, Config, Epoch, JointTally, Millis, Payload, Succession, Suspect, Terms,
 };
 use unicode_width::UnicodeWidthChar;
 
@@ -110,6 +110,25 @@ pub fn rotation(old: &Epoch, new: &Epoch) -> String {
     format!("Changes:\n{}Epoch {} would be:\n{}", indent(&changes), new.number(), epoch(new))
 }
 
+/// What a new policy says, or how it differs from the old one. It is empty if the policy stays.
+pub fn policy(old: Option<&Config>, new: &Config, policies: &Policies) -> String {
+    let lines =
+        String::from_iter(policies.changes(old, new).into_iter().map(|[.., line]| line + "\n"));
+    if lines.is_empty() { lines } else { format!("Policy:\n{}", indent(&lines)) }
+}
+
+/// What a decision would pay. It goes above the payload.
+pub fn payment(payment: Option<Payment>) -> String {
+    let Payment { words, warning } = payment.unwrap_or_default();
+    let words = words.map(|it| format!("Pays {it}.\n")).unwrap_or_default();
+    words + &warning.map(|it| format!("WARNING: {it}.\n")).unwrap_or_default()
+}
+
+/// The reason that a rejection gives, in quotes.
+pub fn reason(reason: &str) -> String {
+    format!("\"{}\"", visible::escape(reason, |_| false))
+}
+
 pub fn tally(tally: &Tally) -> String {
     let Tally { epoch, outcome, approvals, rejections, threshold, clearance } = tally;
     let against = if *rejections > 0 { format!(", {rejections} against") } else { String::new() };
@@ -152,6 +171,9 @@ pub fn standing(view: &ProposalView) -> String {
         }
         Outcome::Executed => format!("executed as epoch {number}"),
         Outcome::Stale => format!("stale: another proposal became epoch {number}"),
+        Outcome::Barred if view.proposal.body.next.config().policy.is_some() => {
+            "barred: a report of theft or a waiting revocation stands in its way; propose it again once that is settled".into()
+        }
         ended => format!("{ended}{}", caveat(ended)),
     }
 }

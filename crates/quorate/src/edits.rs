@@ -2,10 +2,11 @@
 
 use crate::exit::usage;
 use crate::files;
+use crate::session::Session;
 use anyhow::{Context, Result};
 use quorate_client::Changes;
-use quorate_client::written::{Layout, People, next_config, rule};
-use quorate_crypto::PublicKey;
+use quorate_client::written::{Layout, People, next_config, policy, rule};
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::{Config, Guardian, Member, Millis, Name, Rule, Suspect, Weight};
 use std::path::{Path, PathBuf};
 
@@ -19,6 +20,11 @@ pub fn keys_beside(path: &Path) -> impl Fn(&str) -> Result<PublicKey, String> {
         quorate_keys::read_public_key(source)
             .map_err(|why| format!("{:#}", anyhow::Error::from(why)))
     }
+}
+
+/// Reads the policies that the file at `path` names, which are files beside it.
+pub fn policies_beside(session: &Session, path: &Path) -> impl Fn(&str) -> Result<Hash, String> {
+    move |file| session.read_policy(&path.with_file_name(file)).map_err(|why| format!("{why:#}"))
 }
 
 /// `NAME=KEY`, or a file that is named after its owner.
@@ -76,6 +82,12 @@ pub struct Settings {
     /// In place of a threshold, add or replace a rule that decisions can name, such as 'large=2 of a,b; 1 of c,d'
     #[arg(long, value_name = "NAME=CLAUSES", value_parser = rule, conflicts_with = "threshold")]
     pub rule: Vec<Rule>,
+    /// The document that says what the gate may pay, or `none`
+    #[arg(long, value_name = "FILE")]
+    policy: Option<String>,
+    /// Let a member stop any open decision, even after approving it
+    #[arg(long, value_name = "NAME", value_parser = name)]
+    stopper: Vec<Name>,
     /// The weight that approves a rotation [default: the least allowed, and more than any one clause has]
     #[arg(long, value_name = "N")]
     rotation_threshold: Option<Weight>,
@@ -135,6 +147,9 @@ pub struct Edits {
     /// End a rule; after the last, give --threshold
     #[arg(long, value_name = "NAME", value_parser = name)]
     pub remove_rule: Vec<Name>,
+    /// Take from a member the right to stop decisions
+    #[arg(long, value_name = "NAME", value_parser = name)]
+    pub remove_stopper: Vec<Name>,
     /// Let a member open decisions again
     #[arg(long, value_name = "NAME", value_parser = name)]
     pub allow_open: Vec<Name>,
@@ -167,14 +182,28 @@ impl Incident {
 
 impl Edits {
     /// The result is not yet checked: only the finished change is judged, when it becomes an epoch.
-    pub fn apply(&self, to: &Config) -> Result<Config> {
+    pub fn apply(&self, session: &Session, to: &Config) -> Result<Config> {
         let read = |path: &PathBuf| {
             let layout: Layout = files::read_toml(path)?;
-            let config = layout.config(&People::default(), &keys_beside(path), to.frozen);
+            let config = layout.config(
+                &People::default(),
+                &keys_beside(path),
+                &policies_beside(session, path),
+                to,
+            );
             config.map_err(usage).with_context(|| path.display().to_string())
         };
         let file = self.settings.file.as_ref().map(read).transpose()?;
-        next_config(to, file, &self.changes()).map_err(usage)
+        let read =
+            |file: &str| session.read_policy(file.as_ref()).map_err(|why| format!("{why:#}"));
+        let chosen = self.settings.policy.as_deref().map(|it| policy(it, &read));
+        let chosen = chosen.transpose().map_err(usage)?;
+        let changes = Changes {
+            policy: chosen.flatten(),
+            remove_policy: chosen == Some(None),
+            ..self.changes()
+        };
+        next_config(to, file, &changes).map_err(usage)
     }
 
     fn changes(&self) -> Changes {
@@ -191,6 +220,8 @@ impl Edits {
             may_open: allowed.chain(settings.deny_open.iter().map(|it| (*it, false))).collect(),
             rules: settings.rule.clone(),
             remove_rules: self.remove_rule.clone(),
+            stoppers: settings.stopper.clone(),
+            remove_stoppers: self.remove_stopper.clone(),
             threshold: settings.threshold,
             rotation_threshold: settings.rotation_threshold,
             stop_threshold: settings.stop_threshold.map(|it| it.0),

@@ -93,6 +93,11 @@ pub fn text(done: &Done) -> String {
 }
 
 pub fn code(done: &Done) -> u8 {
+    // An open that finds a stopped decision has done nothing, and not a part.
+    if let Some(why) = done.setback.as_ref().filter(|_| done.outcome() == Some(Outcome::Withdrawn))
+    {
+        return exit::code(why);
+    }
     exit::overall([0].into_iter().chain(done.failures().map(exit::code)))
 }
 
@@ -105,6 +110,9 @@ pub fn print(session: &Session, done: &Done) -> Result<()> {
             return not_held(for_good.and_then(quorate_client::Held::of_clearance).as_ref());
         }
         _ if done.outcome() == Some(Outcome::Interrupted) => "its outcome is `interrupted`",
+        _ if done.first_opened().is_some() && done.outcome() == Some(Outcome::Withdrawn) => {
+            "it was stopped"
+        }
         exit::UNKNOWN => "part of this took effect, and the rest may have",
         _ => "only part of this took effect",
     };

@@ -23,12 +23,15 @@ pub struct Options {
     /// The cluster's cluster.toml
     #[arg(long, short, global = true, env = "QUORATE_CLUSTER", value_name = "FILE")]
     pub cluster: Option<PathBuf>,
-    /// A key file, `agent:KEY` or `command:PROGRAM`; repeat it to sign with several [env: QUORATE_KEY]
+    /// A key file, `agent:KEY`, `command:PROGRAM` or `kept-command:PROGRAM`; repeat it to sign with several [env: QUORATE_KEY]
     #[arg(long = "key", short, global = true, value_name = "KEY")]
     pub keys: Vec<String>,
     /// Insist that the committee has this genesis hash
     #[arg(long, global = true, value_name = "HASH")]
     pub genesis: Option<Hash>,
+    /// A folder in which to look for policy documents, besides those that you have signed for
+    #[arg(long, global = true, env = "QUORATE_POLICIES", value_name = "FOLDER")]
+    pub policies: Vec<PathBuf>,
     /// Print the result as JSON
     #[arg(long, global = true)]
     pub json: bool,
@@ -84,6 +87,7 @@ impl Session {
                         quorate_cluster::Suspects::Of(fleets),
                     ))
                 })
+                .with_policies_in(options.policies.clone())
                 .observed_by(terminal::Narrator);
         Ok(Self { options, key_specs, inner })
     }

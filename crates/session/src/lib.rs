@@ -44,6 +44,7 @@ mod history;
 pub mod lingering;
 mod observer;
 pub mod plans;
+mod policies;
 mod proving;
 pub mod retiring;
 mod rotations;

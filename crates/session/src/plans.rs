@@ -4,9 +4,9 @@ use crate::error::{succeeded, unverified, usage};
 use crate::signing::{Act, Done, MINUTE_MS, PinWarning, Signable, Signing, qualify};
 use crate::{Session, Task};
 use anyhow::{Context, Result};
-use quorate_client::Error;
 use quorate_client::plan::{Plan, Step, is_unchanged};
 use quorate_client::words::list;
+use quorate_client::{Error, Policies};
 use quorate_protocol::reply::Revocation;
 use quorate_protocol::{
     Approved, Choice, Config, Epoch, Failure, Millis, Name, Refusal, Request, Suspect,
@@ -58,6 +58,7 @@ impl Session {
                     ));
                 }
                 let config = wanted(&Config::new(Vec::new(), 1)).map_err(usage)?;
+                self.check_policy(None, &config)?;
                 return Ok(Some(Step::Found(self.first_epoch(name, config).await?.into())));
             }
             view => view?,
@@ -72,11 +73,23 @@ impl Session {
         if is_unchanged(live.config(), &config) && !ends_hold {
             return Ok(None);
         }
+        self.check_policy(Some(live.config()), &config)?;
         let pardon = if live.config().frozen || ends_hold { pardon } else { &[] };
         let next = self.successor(live, config, pardon).await?;
         review(live, &next).await?;
         let terms = self.terms(&view, None, LIFE_MS, signing).await?;
         Step::rotation(view.epoch, next, terms, away).map(Some).map_err(usage)
+    }
+
+    fn check_policy(&self, old: Option<&Config>, new: &Config) -> Result<()> {
+        self.policies(Policies::wanted_for(old, new).pop())?.check_change(old, new).map_err(usage)
+    }
+
+    /// The documents that a plan of these steps should carry, as far as they can be found.
+    pub fn policies_for(&self, steps: &[Step]) -> Result<Policies> {
+        self.policies(
+            steps.iter().map(Step::configs).flat_map(|(old, new)| Policies::wanted_for(old, new)),
+        )
     }
 
     /// Fails if a pin says that one of them is of an impostor.
@@ -97,6 +110,7 @@ impl Session {
         path: &Path,
         checked: CheckedSteps,
     ) -> Result<()> {
+        self.keep_policies(plan.policies())?;
         for (signer, key) in self.signers()?.iter().zip(self.signing_keys()?) {
             if let Some(message) = plan.message(&key) {
                 plan.add(quorate_protocol::Endorsement { key, signature: signer.sign(&message)? })?;

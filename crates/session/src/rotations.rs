@@ -44,7 +44,30 @@ impl Session {
                 )));
             }
         }
-        make(config)
+        let next = make(config)?;
+        self.check_edit_may_execute(live, &next).await.map(|()| next)
+    }
+
+    /// Fails for a change of policy that would yield to a waiting revocation, and so end as `barred`.
+    async fn check_edit_may_execute(&self, live: &Epoch, next: &Epoch) -> Result<()> {
+        if !next.edits_policy(live) || live.config().safeguards.is_none() {
+            return Ok(());
+        }
+        let bars_it = |rival: &ProposalView| {
+            let revoked = rival.proposal.body.next.config().revoked_keys();
+            let is_backed =
+                rival.lock.is_some() && rival.tally.old_weight >= rival.tally.old_needed;
+            is_backed && revoked.filter(|key| !next.has_revoked(key)).count() > 0
+        };
+        match self.client()?.proposals_of(live.committee(), false).await?.into_iter().find(bars_it)
+        {
+            None => Ok(()),
+            Some(rival) => Err(usage(format!(
+                "proposal {} waits to revoke a key, and a change of policy would make it stale; change the \
+                 policy once that has ended",
+                words::short(rival.id)
+            ))),
+        }
     }
 
     /// The reported keys that `next` neither revokes nor pardons, though it revokes all who reported them.

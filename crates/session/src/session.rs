@@ -4,6 +4,7 @@
 use crate::Task;
 use crate::error::{unverified, usage};
 use crate::observer::{Nobody, Observer};
+use crate::policies::Library;
 use crate::signing::Presigned;
 use anyhow::{Result, ensure};
 use futures_util::future::LocalBoxFuture;
@@ -62,6 +63,7 @@ pub struct Session {
     pub(crate) verifier: OnceLock<Arc<BulkVerifier>>,
     pub(crate) observer: Box<dyn Observer>,
     pub(crate) peer_probe: Option<PeerProbe>,
+    pub(crate) library: Library,
     cluster: OnceLock<ClusterFile>,
     client: OnceLock<Client>,
     /// The newest version of the roster that is among the pins, or was asked for.
@@ -81,6 +83,7 @@ impl Session {
             verifier: OnceLock::new(),
             observer: Box::new(Nobody),
             peer_probe: None,
+            library: Library::default(),
             cluster: OnceLock::new(),
             client: OnceLock::new(),
             roster_kept: AtomicU64::new(0),
@@ -98,6 +101,12 @@ impl Session {
     /// The same, for keys that should stay locked until one is needed.
     pub fn opening_keys(self, open: impl Fn() -> Result<Keys> + Send + Sync + 'static) -> Self {
         Self { open_keys: Box::new(open), signers: OnceLock::new(), ..self }
+    }
+
+    /// It looks for policy documents in these folders, besides its home.
+    pub fn with_policies_in(mut self, folders: Vec<PathBuf>) -> Self {
+        self.library.folders = folders;
+        self
     }
 
     /// It tells `observer` of its work.

@@ -8,8 +8,8 @@ mod review;
 
 pub use review::{Group, Review};
 
-use crate::Error;
 use crate::error::{invalid, require};
+use crate::{Error, Policies};
 use quorate_crypto::{Batch, PublicKey, Signature};
 use quorate_protocol::{
     Approved, Choice, Config, Endorsement, Epoch, Link, Name, Proposal, Request, Rule, Signed,
@@ -42,6 +42,8 @@ pub struct Plan {
     text: Box<RawValue>,
     /// The steps in which each key has a say.
     parts: BTreeMap<PublicKey, Vec<usize>>,
+    /// Every policy that a step brings, and those of the replaced ones that its author had.
+    policies: Policies,
     /// Each is valid.
     signatures: BTreeMap<PublicKey, Signature>,
 }
@@ -52,6 +54,8 @@ struct File<'a> {
     signatures: Vec<Endorsement>,
     #[serde(borrow)]
     plan: &'a RawValue,
+    #[serde(default, skip_serializing_if = "Policies::is_empty")]
+    policies: Policies,
 }
 
 /// Whether `wanted` differs from `live` in nothing but the order of its names.
@@ -65,6 +69,7 @@ pub fn is_unchanged(live: &Config, wanted: &Config) -> bool {
         config.members.sort_by_key(|it| it.name);
         let recovery = config.safeguards.iter_mut().flat_map(|it| &mut it.recovery);
         recovery.for_each(|it| it.guardians.sort_by_key(|it| it.name));
+        config.stoppers.sort();
         config.rules.sort_by_key(|it| it.name);
         config.rules.iter_mut().for_each(sort);
         config
@@ -98,6 +103,11 @@ impl Step {
     /// The epoch that it replaces, unless it founds.
     pub fn parent(&self) -> Option<&Epoch> {
         if let Self::Rotate { parent, .. } = self { Some(parent) } else { None }
+    }
+
+    /// The configuration that it replaces, unless it founds, and the one that it brings.
+    pub fn configs(&self) -> (Option<&Config>, &Config) {
+        (self.parent().map(Epoch::config), self.next().config())
     }
 
     /// The keys that it unseats, with their names.
@@ -147,13 +157,13 @@ impl Step {
 }
 
 impl Plan {
-    /// One that nobody has signed.
-    pub fn new(steps: Vec<Step>) -> Result<Self, Error> {
+    /// One that nobody has signed. It carries `policies`, which must have each one that a step brings.
+    pub fn new(steps: Vec<Step>, policies: Policies) -> Result<Self, Error> {
         let text = to_raw_value(&steps).map_err(invalid)?;
-        Self::checked(steps, text)
+        Self::checked(steps, text, policies)
     }
 
-    fn checked(steps: Vec<Step>, text: Box<RawValue>) -> Result<Self, Error> {
+    fn checked(steps: Vec<Step>, text: Box<RawValue>, policies: Policies) -> Result<Self, Error> {
         require!((1..=MAX_STEPS).contains(&steps.len()), "a plan has 1 to {MAX_STEPS} committees");
         let (mut names, mut parts) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         for (nth, step) in steps.iter().enumerate() {
@@ -161,9 +171,13 @@ impl Plan {
             let fits =
                 step.next().network() == steps[0].next().network() && names.insert(committee);
             require!(fits && step.is_sound(), "the plan for {committee} was altered");
+            let (old, new) = step.configs();
+            policies
+                .check_change(old, new)
+                .map_err(|why| invalid(format!("{committee}: {why}")))?;
             step.signers().for_each(|(_, key)| parts.entry(*key).or_default().push(nth));
         }
-        Ok(Self { steps, text, parts, signatures: BTreeMap::new() })
+        Ok(Self { steps, text, parts, policies, signatures: BTreeMap::new() })
     }
 
     /// Reads what [`Self::to_json`] wrote, and checks its signatures. Any other kind of text gives nothing.
@@ -172,9 +186,13 @@ impl Plan {
         if !fields.is_ok_and(|it| it.contains_key("plan")) {
             return Ok(None);
         }
-        let File { signatures, plan: text } = serde_json::from_str(json).map_err(invalid)?;
-        let mut plan =
-            Self::checked(serde_json::from_str(text.get()).map_err(invalid)?, text.to_owned())?;
+        let File { signatures, plan: text, policies } =
+            serde_json::from_str(json).map_err(invalid)?;
+        let mut plan = Self::checked(
+            serde_json::from_str(text.get()).map_err(invalid)?,
+            text.to_owned(),
+            policies,
+        )?;
         signatures.into_iter().try_for_each(|by| plan.add(by))?;
         Ok(Some(plan))
     }
@@ -184,12 +202,13 @@ impl Plan {
         let signatures = self.signatures.clone().into_iter();
         let signatures =
             signatures.map(|(key, signature)| Endorsement { key, signature }).collect();
-        serde_json::to_string(&File { signatures, plan: &self.text }).expect("it has no map")
+        let file = File { signatures, plan: &self.text, policies: self.policies.clone() };
+        serde_json::to_string(&file).expect("it has no map")
     }
 
     /// Takes the signatures of a copy that was signed elsewhere.
     pub fn merge(&mut self, json: &str) -> Result<(), Error> {
-        let File { signatures, plan } = serde_json::from_str(json).map_err(invalid)?;
+        let File { signatures, plan, .. } = serde_json::from_str(json).map_err(invalid)?;
         let is_same = plan.get() == self.text.get()
             || serde_json::from_str::<Vec<Step>>(plan.get()).is_ok_and(|it| it == self.steps);
         require!(is_same, "it is no copy of the same plan");
@@ -199,6 +218,11 @@ impl Plan {
     /// One for each committee.
     pub fn steps(&self) -> &[Step] {
         &self.steps
+    }
+
+    /// The documents that it carries.
+    pub fn policies(&self) -> &Policies {
+        &self.policies
     }
 
     /// Those in which any of `keys` has a say.

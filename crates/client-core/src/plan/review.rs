@@ -1,6 +1,7 @@
 //! What a person reads before signing for thousands of committees: like changes once, and the exceptions apart.
 
 use super::Step;
+use crate::Policies;
 use crate::words::{self, Row};
 use quorate_crypto::PublicKey;
 use quorate_protocol::{Clause, Config, Millis, Name, Succession};
@@ -50,9 +51,9 @@ impl Group {
 
 impl Review {
     /// It is drawn only from what a signature binds.
-    pub fn of<'a>(steps: impl IntoIterator<Item = &'a Step>) -> Self {
+    pub fn of<'a>(steps: impl IntoIterator<Item = &'a Step>, policies: &Policies) -> Self {
         let (mut founders, mut groups) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        let mut submit_by_ms = None;
+        let (mut submit_by_ms, mut edits) = (None, BTreeMap::new());
         for step in steps {
             let (committee, new) = (step.next().committee(), step.next().config());
             let (changes, seats) = match step {
@@ -66,9 +67,17 @@ impl Review {
                     (rotation(Succession::of(parent, proposal)), String::new())
                 }
             };
-            groups.entry((step.parent().is_none(), changes)).or_default().push((committee, seats));
+            // A document may be long, so its lines are added only once the committees are grouped.
+            let (old, new) = step.configs();
+            let edit = Policies::wanted_for(old, new);
+            edits.entry(edit.clone()).or_insert_with(|| policies.changes(old, new));
+            groups.entry((old.is_none(), changes, edit)).or_default().push((committee, seats));
         }
-        let group = |((is_new, changes), committees)| Group { is_new, changes, committees };
+        let group = |((is_new, changes, edit), committees)| Group {
+            is_new,
+            changes: [changes, edits[&edit].clone()].concat(),
+            committees,
+        };
         let mut groups = Vec::from_iter(groups.into_iter().map(group).flat_map(Group::by_seats));
         groups.sort_by_key(|it| Reverse(it.committees.len()));
         let founders =

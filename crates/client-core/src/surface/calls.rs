@@ -9,8 +9,9 @@ use crate::trust::check_giver;
 use crate::watch::{Outage, Outages, Sign};
 use crate::{Changes, Error, VerifiedCertificate};
 use quorate_crypto::{
-    Assertion, Batch, Claim, Hash, PublicKey, Signature, SignatureError, TypedData,
+    Assertion, Batch, Claim, Hash, PublicKey, Reason, Signature, SignatureError, TypedData,
 };
+use quorate_policy::{Address, Amount, Policy, Transfer};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Trust};
 use quorate_protocol::*;
@@ -71,6 +72,14 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             json!({"id": proposal.id(), "message": hex::encode(proposal.message())}),
         "vote_message"(subject: Subject, epoch_hash: Hash, id: Id, choice: Choice) =>
             hex::encode(Vote::message_for(subject, &epoch_hash, &id, choice)),
+        // A rejection with a reason signs this in place of its own message, and then adds the reason.
+        "reasoned_message"(message: Hex, reason: Reason) =>
+            hex::encode(reason.message(&message.0).map_err(invalid)?),
+        "with_reason"(signature: Signature, reason: Reason) => signature.with_reason(&reason).map_err(invalid)?,
+        "remarks"(certificate: Certificate) =>
+            json!({"stopper": certificate.stopper(), "reasons": BTreeMap::from_iter(certificate.reasons())}),
+        "policy_hash"(text: String) => Policy::hash_of(&text),
+        "transfer"(amount: Amount, to: Address) => hex::encode(Transfer { amount, to }.payload()),
         "report"(epoch: Epoch, stolen: PublicKey) => json!({
             "since": epoch.reports_since(),
             "pardon": epoch.pardon_hash(),
@@ -124,7 +133,7 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
                 let fits = pin.map_or(step.parent().is_none(), |it| *it == next.genesis());
                 require!(fits, "its {name} is not a committee that is pinned here");
             }
-            json!({"review": plan::Review::of(steps), "message": hex::encode(message)})
+            json!({"review": plan::Review::of(steps, plan.policies()), "message": hex::encode(message)})
         },
         "plan_signed"(plan: String, key: PublicKey, signature: Signature) => {
             let mut plan = plan_of(&plan)?;

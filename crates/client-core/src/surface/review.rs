@@ -4,14 +4,14 @@ use super::items::Sought;
 use super::task::Host;
 use crate::error::invalid;
 use crate::guards::{Hindsight, reports_beside_decision, reports_beside_rotation};
-use crate::{Committee, Error, Held, Reader, visible, words};
-use quorate_crypto::PublicKey;
+use crate::{Committee, Error, Held, Payment, Policies, Reader, lock, visible, words};
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, Outcome, ProposalView};
 use quorate_protocol::*;
 use schemars::JsonSchema;
 use serde::Serialize;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// An item as one key should see it. All is verified, but for reports of theft, and a proposal's
 /// votes and their effect.
@@ -29,6 +29,8 @@ pub struct Review {
     votes: Vec<Cast>,
     /// The votes of this key that would count now.
     choices: Vec<Choice>,
+    /// The hashes of the policies that it would read, and that the client has not been given.
+    missing_policies: Vec<Hash>,
     #[serde(flatten)]
     matter: Matter,
 }
@@ -54,10 +56,18 @@ enum Matter {
         clearance: Option<Clearance>,
         /// Why an approval must not be acted on, and what ends that.
         held: Option<Held>,
+        /// What it would pay, if its committee has a policy.
+        payment: Option<Payment>,
+        /// Who has stopped it.
+        stopper: Option<Name>,
+        /// Each member who said why it rejects, and those words, which have such escapes too.
+        reasons: Vec<(Name, String)>,
     },
     Proposal {
         /// Each is a mark, which is one of `+-~!`, a subject and a detail.
         changes: Vec<(String, String, String)>,
+        /// What a new policy says, or how it differs from the old one.
+        policy: Vec<String>,
         /// The name, role and key of each member and guardian that it would leave.
         seats: Vec<(Name, String, PublicKey)>,
         /// Whether this key's approval is its consent to join.
@@ -83,6 +93,7 @@ impl Reader<Host> {
         subject: Subject,
         item: Sought,
         voter: &PublicKey,
+        policies: &Mutex<Policies>,
     ) -> Result<Review, Error> {
         let mut review = if subject == Subject::Decision {
             let certificate = self.certificate(of, item.id).await?;
@@ -96,7 +107,8 @@ impl Reader<Host> {
             let revocation = self.live(of).await?.revocation;
             let clearance = of.clearance(&certificate, revocation.is_some());
             let held = of.held(&certificate, revocation);
-            let mut review = of_decision(&certificate, of.head(), clearance, held, voter)?;
+            let mut review =
+                of_decision(&certificate, of.head(), clearance, held, voter, &lock(policies))?;
             review.warnings.extend(reported);
             review
         } else {
@@ -105,7 +117,7 @@ impl Reader<Host> {
             let next = seen.proposal.body.next.clone();
             // A veto of one that waits must not wait for a further read.
             let is_undecided = seen.outcome == Outcome::Open && !seen.is_waiting();
-            let mut review = of_proposal(seen, &parent, voter);
+            let mut review = of_proposal(seen, &parent, voter, &lock(policies));
             if is_undecided {
                 review
                     .warnings
@@ -113,9 +125,10 @@ impl Reader<Host> {
             }
             review
         };
-        let is_veto = |choice: &Choice| *choice == Choice::Veto;
+        // A veto and a stop may follow a key's own approval.
+        let is_brake = |choice: &Choice| matches!(choice, Choice::Veto | Choice::Withdraw);
         for cast in review.votes.iter().filter(|it| it.key == *voter) {
-            review.choices.retain(|it| is_veto(it) != is_veto(&cast.choice));
+            review.choices.retain(|it| is_brake(it) != is_brake(&cast.choice));
         }
         review.choices.retain(|_| review.outcome == Outcome::Open);
         Ok(review)
@@ -136,6 +149,7 @@ fn of_decision(
     clearance: Option<Clearance>,
     held: Option<Held>,
     voter: &PublicKey,
+    policies: &Policies,
 ) -> Result<Review, Error> {
     let (open, jury) = (&it.open.body, it.jury().map_err(invalid)?);
     let cast = |by: &Endorsement, choice| {
@@ -157,7 +171,21 @@ fn of_decision(
         Err(_) => vec![hex::encode(&open.payload.0)],
     };
     let reference = open.reference.as_ref().map(|it| visible::line(it.as_str()).collect());
-    let matter = Matter::Decision { reference, lines, is_text: text.is_ok(), clearance, held };
+    let matter = Matter::Decision {
+        reference,
+        lines,
+        is_text: text.is_ok(),
+        clearance,
+        held,
+        payment: policies.payment_of(&it.epoch, open),
+        stopper: it.stopper(),
+        reasons: it.reasons().map(|(name, why)| (name, visible::line(why).collect())).collect(),
+    };
+    let mut choices = verdicts(jury.has(voter));
+    let is_sound = Policies::check_payload(it.epoch.config(), &open.payload).is_ok();
+    choices.retain(|it| is_sound || *it != Choice::Approve);
+    choices
+        .extend((it.epoch.is_stopper(voter) && open.opener != *voter).then_some(Choice::Withdraw));
     let objection = Hindsight::of(it, live).objection(&it.epoch, &open.opener, voter);
     Ok(Review {
         outcome: it.outcome,
@@ -166,7 +194,8 @@ fn of_decision(
         warnings: objection.map(|it| it.doubts).unwrap_or_default(),
         conditions,
         votes,
-        choices: verdicts(jury.has(voter)),
+        choices,
+        missing_policies: policies.lacking(it.epoch.config().policy),
         matter,
     })
 }
@@ -178,7 +207,12 @@ fn of_clause((clause, count): (&Clause, ClauseCount)) -> Condition {
     condition(Vec::from_iter(names).join(", "), count.approved.len() as Weight, count.need)
 }
 
-fn of_proposal(seen: ProposalView, parent: &Epoch, voter: &PublicKey) -> Review {
+fn of_proposal(
+    seen: ProposalView,
+    parent: &Epoch,
+    voter: &PublicKey,
+    policies: &Policies,
+) -> Review {
     let body @ Proposal { next, proposer, terms } = &seen.proposal.body;
     let succession = Succession::of(parent, body);
     let (tally, whole) = (seen.tally, succession.tally([]));
@@ -206,7 +240,11 @@ fn of_proposal(seen: ProposalView, parent: &Epoch, voter: &PublicKey) -> Review 
     });
     let mut choices = verdicts(succession.has_a_say(voter) && !seen.is_waiting());
     choices.extend((delay.is_some() && parent.weight_of(voter) > 0).then_some(Choice::Veto));
-    let changes = words::changes(parent.config(), next.config());
+    let (old, new) = (Some(parent.config()), next.config());
+    let obstacle = policies.check_change(old, new).err();
+    choices.retain(|it| obstacle.is_none() || *it != Choice::Approve);
+    let warnings = warnings.chain(obstacle.map(|why| format!("it cannot be approved here: {why}")));
+    let changes = words::changes(parent.config(), new);
     Review {
         outcome: seen.outcome,
         author: parent.name_of(proposer),
@@ -214,7 +252,9 @@ fn of_proposal(seen: ProposalView, parent: &Epoch, voter: &PublicKey) -> Review 
         warnings: warnings.collect(),
         conditions,
         choices,
+        missing_policies: policies.lacking(Policies::wanted_for(old, new)),
         matter: Matter::Proposal {
+            policy: policies.changes(old, new).into_iter().map(|[.., line]| line).collect(),
             changes: changes.into_iter().map(Into::into).collect(),
             seats: words::seats(next.config()),
             is_consent: succession.say(voter).is_added,

@@ -9,9 +9,10 @@ use super::watches::{self, Watching};
 use super::writes::{self, Outgoing};
 use super::{VERIFIER, operations, parse};
 use crate::error::{invalid, require};
-use crate::{Committee, Committees, Error, Permit, Reader, Roster, lock};
+use crate::{Committee, Committees, Error, Permit, Policies, Reader, Roster, lock};
 use futures_util::FutureExt;
 use quorate_crypto::{Hash, PublicKey};
+use quorate_policy::Policy;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{self, Opened};
 use quorate_protocol::{
@@ -29,6 +30,8 @@ pub(super) type Handle = u64;
 #[derive(Clone)]
 pub struct Session {
     roster: Arc<Roster>,
+    /// The documents that the host has handed in.
+    policies: Arc<Mutex<Policies>>,
 }
 
 /// Those of all sessions, so that a handle means the same to each.
@@ -44,7 +47,7 @@ impl Session {
     /// `known` is a pair of a [`Trust`](quorate_protocol::proof::Trust) and a [`Fleet`](crate::Fleet), from the cluster file.
     pub fn new(known: &[u8]) -> Result<Self, Error> {
         let (trust, fleet) = parse(known)?;
-        Ok(Self { roster: Roster::new(trust, fleet).into() })
+        Ok(Self { roster: Roster::new(trust, fleet).into(), policies: Arc::default() })
     }
 
     /// The operation `name` on an object of arguments. Nothing happens before its first step.
@@ -65,6 +68,7 @@ impl Session {
             // These read nothing. Release each handle once its owner is gone.
             "trust"() => self.roster.learned().trust,
             "trusting"(epoch: Arc<Epoch>) => hold(Committee::trusting(epoch)),
+            "add_policy"(text: String) => lock(&self.policies).add(Policy::parse(&text).map_err(invalid)?),
             "is_good"(permit: Permit) => permit.is_good(),
             "release"(handle: Handle) => lock(&HELD).values.remove(&handle).is_some(),
             // The last verified epoch, or null if that has the hash `unless`.
@@ -73,6 +77,7 @@ impl Session {
 
             // For its founders to sign. It names the generation that its shard is in.
             "first_epoch"(name: Name, config: Config) => {
+                lock(&self.policies).check_change(None, &config)?;
                 let generation_id = reader.service.generation_to_found_in(name).await?;
                 let network = self.roster.learned().trust.network;
                 Epoch::first_in(generation_id, network, name, config).map_err(invalid)?
@@ -113,6 +118,14 @@ impl Session {
                 reader.check_next(&pin(committee)?, &next).await.map(|()| true)?,
             "check_added_keys"(committee: Handle, next: Epoch) =>
                 reader.check_added_keys(&pin(committee)?, &next).await.map(|()| true)?,
+            // Run it before anyone proposes or approves `next`.
+            "check_policy"(committee: Handle, next: Epoch) => {
+                if next.config().policy.is_some() {
+                    let parent = reader.epoch(&pin(committee)?, next.number() - 1).await?;
+                    lock(&self.policies).check_change(Some(parent.config()), next.config())?;
+                }
+                true
+            },
             "check_proposal"(committee: Handle, proposal: Signed<Proposal>) =>
                 reader.check_proposal(&pin(committee)?, &proposal).await.map(|()| true)?,
 
@@ -133,7 +146,7 @@ impl Session {
             "ending"(committee: Handle, item: Sought) =>
                 reader.ending(&pin(committee)?, item).await?,
             "review"(committee: Handle, subject: Subject, item: Sought, voter: PublicKey) =>
-                reader.review(&pin(committee)?, subject, item, &voter).await?,
+                reader.review(&pin(committee)?, subject, item, &voter, &self.policies).await?,
             // At most one batch. `writes.rs` says how to answer its asks.
             "submit"(writes: Vec<Outgoing>) => writes::submit(&reader, writes).await?,
 

@@ -132,6 +132,13 @@ impl Sending {
         self.reply.is_some() || self.failure.as_ref().is_some_and(ErrorBody::is_refusal)
     }
 
+    /// A browser has doubt from its first attempt on. If that is forbidden, more would only keep a person waiting.
+    fn is_forbidden(&self) -> bool {
+        self.failure
+            .as_ref()
+            .is_some_and(|it| it.details.get("refusal").is_some_and(|it| it == "forbidden"))
+    }
+
     fn record(&mut self, told: Told) {
         let mut failure = match told {
             Ok(reply) => return (self.reply, self.failure) = (Some(reply), None),
@@ -140,7 +147,8 @@ impl Sending {
         self.in_doubt |= failure.leaves_doubt();
         let doubted = failure.failure().with_copy_in_flight(&self.request);
         if self.in_doubt && doubted != failure.failure() {
-            failure = (&doubted).into();
+            let refusal = std::mem::replace(&mut failure, (&doubted).into()).code;
+            failure.details.insert("refusal".into(), refusal.into());
         }
         // A node's own account of the trouble says more than a later timeout.
         let earlier = self.failure.take().filter(|it| it.code != "not_admitted");
@@ -208,6 +216,7 @@ pub(super) async fn submit(
             elsewhere = false;
             continue;
         }
+        let is_first = !has_posted;
         (permits, has_posted) = (Permits::default(), true);
         let is_batch_refused = writes.len() > 1 && posted.failure.is_some();
         let (has_doubt, answers) = (posted.has_doubt, answers(&writes, posted));
@@ -223,7 +232,7 @@ pub(super) async fn submit(
             }
             it.record(told);
         }
-        unsettled.retain(|it| !it.is_settled());
+        unsettled.retain(|it| !(it.is_settled() || is_first && it.is_forbidden()));
         // A host that has stopped at the permit has already left the node that failed.
         elsewhere = !unsettled.is_empty() && permit.is_none_or(Permit::is_good);
         waiting.extend(unsettled);

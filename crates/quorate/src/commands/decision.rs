@@ -1,5 +1,8 @@
 //! `quorate decision`.
 
+mod stop;
+mod trace;
+
 use super::alarms;
 use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, not_held, print_done};
 use crate::describe::{self, fields, moment, past_holder, short};
@@ -10,9 +13,10 @@ use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
 use quorate_client::guards::Hindsight;
 use quorate_client::leavers::{Deed, Leavers};
-use quorate_client::{Held, VerifiedCertificate};
-use quorate_crypto::PublicKey;
+use quorate_client::{Held, Payment, Policies, VerifiedCertificate};
+use quorate_crypto::{PublicKey, Reason};
 use quorate_daemons::lines::with_hindsight;
+use quorate_policy::Amount;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{DecisionView, Gap, Items, Outcome, Tally};
 use quorate_protocol::{
@@ -31,7 +35,7 @@ use std::sync::Arc;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Open a decision, to be judged by the epoch that is live when it opens
-    Open(Open),
+    Open(Box<Open>),
     /// Verify and show a decision, its payload and its votes
     Show(Target),
     /// Verify and show the latest decision that has a reference
@@ -46,9 +50,19 @@ pub enum Command {
     /// Vote for a decision; votes are final
     Approve(Ballot),
     /// Vote against a decision; votes are final
-    Reject(Ballot),
-    /// End a decision that you opened
+    Reject {
+        #[command(flatten)]
+        ballot: Ballot,
+        /// Say why, in one line of up to 280 bytes. It is signed with the vote, and all who read the decision see it
+        #[arg(long, value_name = "TEXT")]
+        reason: Option<Reason>,
+    },
+    /// End a decision that you opened, which frees its reference
     Withdraw(Ballot),
+    /// As a stopper, end any open decision for good, so that no retry can open it again
+    Stop(stop::Args),
+    /// Show each step of the decision that has a reference, with its time
+    Trace(trace::Args),
     /// Wait for the outcome; the exit code is 0 only for a verified approval, and 11 if that is held.
     /// It needs --genesis, or a committee that was founded or chosen on this machine
     Wait(Wait),
@@ -86,6 +100,12 @@ pub struct Open {
     /// The payload, in hex
     #[arg(long, group = "payload")]
     hex: Option<String>,
+    /// The payload is a transfer of this amount, such as "20 ETH"
+    #[arg(long, group = "payload", requires = "to", value_name = "AMOUNT")]
+    pay: Option<Amount>,
+    /// Whom --pay pays: a name in the committee's policy, or an address
+    #[arg(long, requires = "pay", value_name = "NAME")]
+    to: Option<String>,
     /// Your own id for it, of up to 128 bytes. At most one decision with this reference is ever approved,
     /// and opening it again with the same payload gives the first
     #[arg(long, value_name = "TEXT", value_parser = Reference::pasted)]
@@ -108,14 +128,16 @@ pub struct Open {
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
     match command {
-        Command::Open(args) => open(session, args).await,
+        Command::Open(args) => open(session, *args).await,
         Command::Show(target) => print(session, &fetch(session, &target).await?).await,
         Command::Find { committee, reference } => {
             print(session, &session.find(committee, reference).await?).await
         }
-        Command::Approve(ballot) => vote(session, ballot, Choice::Approve).await,
-        Command::Reject(ballot) => vote(session, ballot, Choice::Reject).await,
-        Command::Withdraw(ballot) => vote(session, ballot, Choice::Withdraw).await,
+        Command::Approve(ballot) => vote(session, ballot, Choice::Approve, None).await,
+        Command::Reject { ballot, reason } => vote(session, ballot, Choice::Reject, reason).await,
+        Command::Withdraw(ballot) => vote(session, ballot, Choice::Withdraw, None).await,
+        Command::Stop(args) => stop::run(session, args).await,
+        Command::Trace(args) => trace::run(session, args).await,
         Command::Wait(args) => wait(session, args).await,
         Command::List { list, voted_by } => {
             let mut decisions = Vec::new();
@@ -200,6 +222,13 @@ fn to_json(certificate: &Certificate, verdict: &Verdict) -> serde_json::Value {
     let mut json = with_hindsight(certificate, &verdict.live);
     json["clearance"] = json!(verdict.clearance);
     json["held"] = json!(verdict.held);
+    if let Some(stopper) = certificate.stopper() {
+        json["stopped_by"] = json!(stopper);
+    }
+    let reasons = BTreeMap::from_iter(certificate.reasons());
+    if !reasons.is_empty() {
+        json["reasons"] = json!(reasons);
+    }
     json
 }
 
@@ -217,7 +246,8 @@ async fn print(session: &Session, certificate: &VerifiedCertificate) -> Result<(
         false => alarms::beside_decision(session, certificate).await?.1,
     };
     session.print(&to_json(certificate, &verdict), || {
-        show_under(judged(certificate, &verdict), certificate, &hindsight) + &reported
+        let payment = session.payment(&certificate.epoch, &certificate.open.body);
+        show_under(judged(certificate, &verdict), certificate, &hindsight, payment) + &reported
     })
 }
 
@@ -252,7 +282,10 @@ impl Open {
 }
 
 async fn open(session: &Session, args: Open) -> Result<()> {
-    let payload = args.payload()?;
+    let payload = match args.pay.clone().zip(args.to.as_deref()) {
+        Some((amount, to)) => session.transfer(args.committee, amount, to).await?,
+        None => args.payload()?,
+    };
     let Open { committee, reference, no_reference, rule, life: life_ms, .. } = args;
     let new = NewDecision { committee, payload, reference, no_reference, rule, life_ms };
     let item = session.draft_open(new, args.offline.signing()).await?;
@@ -263,7 +296,12 @@ async fn open(session: &Session, args: Open) -> Result<()> {
     print_done(session, session.start(item, &reported, args.approve, &args.offline).await?)
 }
 
-async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
+async fn vote(
+    session: &Session,
+    ballot: Ballot,
+    choice: Choice,
+    reason: Option<Reason>,
+) -> Result<()> {
     let certificate = fetch(session, &ballot.target).await?;
     // A rejection may race a thief, so it waits for no further read.
     let (reports, reported) = match choice {
@@ -271,6 +309,7 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
         _ => Default::default(),
     };
     let mut item = session.draft_vote(certificate, choice, ballot.offline.signing()).await?;
+    item.reason = reason;
     if ballot.offline.out.is_some() {
         item.reported = reports;
     }
@@ -279,8 +318,10 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
 
 fn headline(certificate: &Certificate, clearance: Option<Clearance>) -> String {
     let open = &certificate.open.body;
+    let stopped =
+        certificate.stopper().map(|name| format!("; {name} STOPPED it")).unwrap_or_default();
     format!(
-        "{} decision {} is {}",
+        "{} decision {} is {}{stopped}",
         open.committee,
         short(open.id()),
         describe::tally(&Tally { clearance, ..certificate.tally() })
@@ -299,10 +340,17 @@ fn judged(certificate: &Certificate, verdict: &Verdict) -> String {
 /// A decision as of an epoch alone, with no read of its committee.
 pub fn show(certificate: &Certificate, hindsight: &Hindsight) -> String {
     let clearance = certificate.clearance(&hindsight.live);
-    show_under(headline(certificate, clearance), certificate, hindsight)
+    let payment = Policies::default().payment_of(&certificate.epoch, &certificate.open.body);
+    let payment = payment.map(|it| Payment { warning: None, ..it });
+    show_under(headline(certificate, clearance), certificate, hindsight, payment)
 }
 
-fn show_under(headline: String, certificate: &Certificate, hindsight: &Hindsight) -> String {
+fn show_under(
+    headline: String,
+    certificate: &Certificate,
+    hindsight: &Hindsight,
+    payment: Option<Payment>,
+) -> String {
     let (open, epoch, cast) = (&certificate.open.body, &*certificate.epoch, votes(certificate));
     let name = |key: &PublicKey| past_holder(key, epoch, &hindsight.live);
     let mut facts = vec![
@@ -312,6 +360,8 @@ fn show_under(headline: String, certificate: &Certificate, hindsight: &Hindsight
         ("votes", describe::votes(&cast, name)),
     ];
     facts.splice(1..1, open.reference.as_ref().map(describe::reference));
+    let reason = |(voter, why)| ("reason", format!("{voter}: {}", describe::reason(why)));
+    facts.extend(certificate.reasons().map(reason));
     let (jury, mut warnings) = (certificate.jury().ok(), String::new());
     facts.extend(open.rule.map(|rule| describe::rule(rule, epoch.config())));
     if certificate.outcome == Outcome::Open {
@@ -322,7 +372,7 @@ fn show_under(headline: String, certificate: &Certificate, hindsight: &Hindsight
         facts.push(("expires", moment(open.terms.deadline_ms)));
         warnings = hindsight.warnings(epoch, &open.opener);
     }
-    let payload = describe::payload(&open.payload);
+    let payload = describe::payment(payment) + &describe::payload(&open.payload);
     format!("{headline}\n{}{payload}{warnings}", fields(facts))
 }
 
@@ -338,6 +388,7 @@ fn table(
             short(view.id),
             match view.tally.clearance.filter(|it| *it != Clearance::Clear) {
                 Some(_) => format!("{} (HELD)", view.tally.outcome),
+                None if view.stopper().is_some() => "stopped".into(),
                 None => view.tally.outcome.to_string(),
             },
             view.tally.epoch.to_string(),

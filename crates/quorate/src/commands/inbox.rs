@@ -37,7 +37,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         return all_reached(&inbox.unreachable);
     }
     let decisions =
-        stream::iter(&inbox.decisions).take(args.limit).map(|view| decision(client, view));
+        stream::iter(&inbox.decisions).take(args.limit).map(|view| decision(session, client, view));
     let proposals =
         stream::iter(&inbox.proposals).take(args.limit).map(|view| proposal(client, view));
     let mut rows: Vec<_> = proposals.buffered(IN_FLIGHT).collect().await;
@@ -78,10 +78,17 @@ async fn decision_json(client: &Client, view: &DecisionView) -> Value {
 }
 
 /// Its row, and its warnings.
-async fn decision(client: &Client, view: &DecisionView) -> ([String; 6], String) {
+async fn decision(
+    session: &Session,
+    client: &Client,
+    view: &DecisionView,
+) -> ([String; 6], String) {
     let (committee, id) = (view.committee, short(view.id));
     let about = match client.certificate(committee, view.id).await {
-        Ok(certificate) => describe::preview(&certificate.open.body.payload),
+        Ok(it) => {
+            let payment = session.payment(&it.epoch, &it.open.body).and_then(|it| it.words);
+            payment.unwrap_or_else(|| describe::preview(&it.open.body.payload))
+        }
         Err(why) => format!("({why})"),
     };
     let warning = |doubt: &String| format!("WARNING: {committee} {id}: {doubt}\n");

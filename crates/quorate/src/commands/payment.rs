@@ -5,7 +5,7 @@ use crate::exit::{self, Partly, unverified};
 use crate::session::Session;
 use anyhow::Result;
 use quorate_protocol::{Name, Reference};
-use quorate_relay::status::{RelayClient, State};
+use quorate_relay::status::{RelayClient, State, Status};
 use std::time::{Duration, Instant};
 
 /// The exit code of a payment that has ended without paying.
@@ -41,11 +41,7 @@ pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args
             _ => tokio::time::sleep(POLL).await,
         }
     };
-    let chain = session.whole_chain(vault, false).await?;
-    session.require_choice(vault)?;
-    status
-        .verify(chain.links.iter().map(|it| &**it.epoch()))
-        .map_err(|why| unverified(why.to_string()))?;
+    verify(session, &status).await?;
     session.print(&status, || format!("{vault} {} is {status}", reference.as_str()))?;
     let (code, summary) = match status.state {
         State::Paid => return Ok(()),
@@ -55,4 +51,13 @@ pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args
         }
     };
     Err(Partly { code, summary: summary.into() }.into())
+}
+
+/// Checks the gate's voucher against the vault's chain.
+pub async fn verify(session: &Session, status: &Status) -> Result<()> {
+    let chain = session.whole_chain(status.committee, false).await?;
+    session.require_choice(status.committee)?;
+    status
+        .verify(chain.links.iter().map(|it| &**it.epoch()))
+        .map_err(|why| unverified(why.to_string()))
 }

@@ -49,15 +49,18 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     let steps = Vec::from_iter(results.iter().filter_map(|(_, it)| it.as_ref().ok()?.clone()));
     let failures =
         Vec::from_iter(results.iter().filter_map(|(name, it)| Some((*name, it.as_ref().err()?))));
+    let policies = session.policies_for(&steps)?;
     terminal::note(
-        describe_all(Review::of(&steps)) + &other_seats(session, &steps, &layouts).await?,
+        describe_all(Review::of(&steps, &policies))
+            + &other_seats(session, &steps, &layouts).await?,
     );
     let (changed, unchanged) = (steps.len(), layouts.len() - steps.len() - failures.len());
     let mut text =
         format!("{} to change, and {unchanged} as listed\n", count(changed, "committee"));
     let out = args.out.as_ref().filter(|_| changed > 0);
     if let Some(path) = out {
-        let plan = Plan::new(steps)?;
+        let plan = Plan::new(steps, policies)?;
+        session.keep_policies(plan.policies())?;
         files::write(path, plan.to_json())?;
         session.note_drafts(plan.steps()).await?;
         text += &format!(
@@ -84,7 +87,9 @@ impl Args {
         people: &People,
     ) -> Result<Option<Step>> {
         let wanted = |live: &Config| {
-            let listed = layout.config(people, &edits::keys_beside(&self.list), live.frozen)?;
+            let (keys, policies) =
+                (edits::keys_beside(&self.list), edits::policies_beside(session, &self.list));
+            let listed = layout.config(people, &keys, &policies, live)?;
             next_config(live, Some(listed), &self.incident.changes())
         };
         let signing = if self.out.is_some() { Signing::ByFile } else { Signing::Now };
@@ -153,7 +158,10 @@ pub async fn sign(session: &Session, mut plan: Plan, path: &Path, only_review: b
         let deed = if it.parent().is_none() { "founds" } else { "rotates" };
         (it.next().committee(), format!("The file also {deed} these, in which you have no say"))
     });
-    let review = Review::of(steps.iter().copied());
+    // This machine may have a replaced document that the plan's author lacked.
+    let mut policies = session.policies_for(plan.steps())?;
+    plan.policies().all().for_each(|it| _ = policies.add(it.clone()));
+    let review = Review::of(steps.iter().copied(), &policies);
     let (json, shown) =
         (json!(review), describe_all(review) + &together(others) + &pin_warnings(&pins));
     if only_review {
@@ -230,7 +238,10 @@ pub async fn pin(session: &Session, path: &Path, signed_by: &[PublicKey]) -> Res
         let shown = BTreeMap::from_iter(
             unreviewed.iter().chain(replaced).map(|it| (it.next().committee(), *it)),
         );
-        terminal::note(describe_all(Review::of(shown.values().copied())) + &pin_warnings(&checked));
+        terminal::note(
+            describe_all(Review::of(shown.values().copied(), plan.policies()))
+                + &pin_warnings(&checked),
+        );
         let question = format!(
             "Pin {}, so that this machine pays what they approve?",
             count(shown.len(), "committee")
@@ -242,6 +253,7 @@ pub async fn pin(session: &Session, path: &Path, signed_by: &[PublicKey]) -> Res
             _ => why,
         })?;
     }
+    session.keep_policies(plan.policies())?;
     session.pin_steps(&Vec::from_iter(founded.iter().copied().cloned())).await?;
     let pins =
         BTreeMap::from_iter(founded.iter().map(|it| (it.next().committee(), it.next().genesis())));

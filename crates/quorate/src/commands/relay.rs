@@ -1,16 +1,15 @@
 //! `quorate relay`: the arguments and the log of [`quorate_relay`].
 
 use crate::describe::{self, short};
+use crate::exit::usage;
 use crate::session::Session;
 use crate::{daemon, edits, terminal};
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use quorate_client::now_ms;
 use quorate_crypto::Hash;
-use quorate_policy::Policy;
 use quorate_relay::ethereum::Ethereum;
 use quorate_relay::{Event, GateSocket, Host, Options, Relay};
 use serde_json::json;
-use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -23,9 +22,6 @@ pub struct Args {
     /// An Ethereum node's JSON-RPC address
     #[arg(long, env = "QUORATE_RPC", hide_env_values = true, value_name = "URL")]
     rpc: String,
-    /// A folder with the vaults' policies, as files that end in .toml. They are found by their hashes
-    #[arg(long, env = "QUORATE_POLICIES", value_name = "DIR")]
-    policies: PathBuf,
     /// Count a transaction as final once it has so many blocks [default: once the node says that it is finalized]
     #[arg(long, value_name = "BLOCKS", value_parser = clap::value_parser!(u64).range(1..=100))]
     confirmations: Option<u64>,
@@ -38,12 +34,14 @@ pub struct Args {
 }
 
 struct Console {
-    policies: PathBuf,
+    policies: Vec<PathBuf>,
     json: bool,
 }
 
 pub async fn run(session: &Session, args: Args) -> Result<()> {
-    let Args { gate, rpc, policies, confirmations, raise_after, listen } = args;
+    let Args { gate, rpc, confirmations, raise_after, listen } = args;
+    let policies = session.options.policies.clone();
+    ensure!(!policies.is_empty(), usage("pass --policies FOLDER, with the vaults' policies"));
     let console = Console { policies, json: session.options.json };
     console.document(Hash::ZERO)?;
     let (client, options) = (session.client()?.clone(), Options { confirmations, raise_after });
@@ -60,15 +58,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
 
 impl Host for Console {
     fn document(&self, hash: Hash) -> Result<Option<String>> {
-        let folder = fs::read_dir(&self.policies)
-            .with_context(|| format!("cannot read {}", self.policies.display()))?;
-        let paths = folder
-            .flatten()
-            .map(|it| it.path())
-            .filter(|it| it.extension().is_some_and(|end| end == "toml"));
-        Ok(paths
-            .filter_map(|it| fs::read_to_string(it).ok())
-            .find(|text| Policy::hash_of(text) == hash))
+        Ok(quorate_pins::policies::find(&self.policies, hash)?.map(|it| it.text().into()))
     }
 
     fn event(&self, event: &Event) {

@@ -8,6 +8,7 @@ use crate::session::Session;
 use crate::signing::Offline;
 use crate::{results, terminal};
 use anyhow::Result;
+use quorate_client::Policies;
 use quorate_client::guards::may_open;
 use quorate_client::guards::reports_beside_rotation;
 use quorate_client::retirement::has_voted;
@@ -119,7 +120,10 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                     seat(&parent).or_else(|| seat(&view.proposal.body.next))
                 })
                 .collect();
-            session.print(&json, || show(&view, &parent))
+            let wanted =
+                Policies::wanted_for(Some(parent.config()), view.proposal.body.next.config());
+            let policies = session.policies(wanted)?;
+            session.print(&json, || show(&view, &parent, &policies))
         }
         Command::Approve(ballot) | Command::Consent(ballot) => {
             vote(session, ballot, Choice::Approve).await
@@ -166,7 +170,7 @@ async fn fetch(session: &Session, target: &Target) -> Result<(ProposalView, Arc<
 
 async fn propose(session: &Session, args: &Propose) -> Result<()> {
     let view = session.live(args.committee).await?;
-    let config = args.edits.apply(view.epoch.config())?;
+    let config = args.edits.apply(session, view.epoch.config())?;
     let next = Arc::new(session.successor(&view.epoch, config, &args.pardon).await?);
     if describe::changes(view.epoch.config(), next.config()).is_empty() && !args.drill {
         return Err(usage("this changes nothing; pass --drill if that is what you want"));
@@ -293,7 +297,7 @@ fn headline(view: &ProposalView) -> String {
     format!("{committee} proposal {} is {}", short(view.id), describe::standing(view))
 }
 
-fn show(view: &ProposalView, parent: &Epoch) -> String {
+fn show(view: &ProposalView, parent: &Epoch, policies: &Policies) -> String {
     let body = &view.proposal.body;
     let name = |key: &PublicKey| holder(key, [parent, &body.next]);
     let mut facts = vec![
@@ -311,7 +315,8 @@ fn show(view: &ProposalView, parent: &Epoch) -> String {
         facts.push(("expires", moment(body.terms.deadline_ms)));
     }
     let approved_ms = view.lock.filter(|_| view.is_waiting()).and_then(|lock| lock.approved_ms);
-    let change = describe::rotation(parent, &body.next);
+    let change = describe::rotation(parent, &body.next)
+        + &describe::policy(Some(parent.config()), body.next.config(), policies);
     let wait = describe::wait(Succession::of(parent, body), approved_ms);
     format!("{}\n{}{change}{wait}", headline(view), fields(facts))
 }

@@ -46,9 +46,11 @@ impl Session {
         warnings: &str,
         offline: &Offline,
     ) -> Result<Option<Vec<Signable>>> {
+        items.iter_mut().try_for_each(|item| self.attach_policies(item))?;
         self.check(&items, offline.signing()).await?;
         terminal::note(review(&items) + warnings);
         if let Some(path) = &offline.out {
+            items.iter().try_for_each(|item| self.keep_new_policies(item))?;
             return self.write_unsigned(path, &items).map(|()| None);
         }
         self.confirm_signing(&items)?;

@@ -62,6 +62,7 @@ impl<'a> SigningFile<'a> {
         for item in &mut items {
             let pin = session.pins.get(item.epoch.network(), item.epoch.committee())?;
             pin.iter().flat_map(|pin| &pin.verified).for_each(|known| item.learn(known, &[]));
+            session.attach_policies(item)?;
             let Signable { act, epoch, .. } = &*item;
             known.push(match act {
                 Act::Report { .. } | Act::Open { .. } => {
@@ -111,14 +112,15 @@ impl<'a> SigningFile<'a> {
         &self.warnings
     }
 
-    /// Fails if our keys can sign none of it.
+    /// Fails if our keys can sign none of it, or if they would back a policy that is not at hand.
     pub fn check_keys(&self) -> Result<()> {
         let (items, keys) = (&self.items, self.session.signing_keys()?);
         // A file for many committees has items in which these keys have no say.
         if items.iter().all(|item| item.check_signers(&keys).is_err()) {
             items[0].check_signers(&keys)?;
         }
-        Ok(())
+        let is_ours = |item: &&Signable| keys.iter().any(|key| item.may_sign(key).is_ok());
+        items.iter().filter(is_ours).try_for_each(Signable::check_policies)
     }
 
     /// Signs, saves the file, and pins each genesis. It returns the items as they were saved.
@@ -127,12 +129,13 @@ impl<'a> SigningFile<'a> {
         let (keys, count_read) = (session.signing_keys()?, items.len());
         let unsigned =
             Vec::from_iter((0..items.len()).filter(|at| items[*at].signatures.is_empty()));
-        session.presign(&items)?;
+        session.presign(items.iter().filter(|it| it.check_policies().is_ok()))?;
         items.iter_mut().try_for_each(|item| session.sign_confirmed(item))?;
         session.add_approvals(&mut items, &unsigned)?;
+        let is_ours = |it: &&Signable| it.signed_by().iter().any(|key| keys.contains(key));
+        items.iter().filter(is_ours).try_for_each(|it| session.keep_new_policies(it))?;
         save_signed(path, &mut items, count_read)?;
         for epoch in unpinned.into_values() {
-            let is_ours = |it: &&Signable| it.signed_by().iter().any(|key| keys.contains(key));
             let is_its = |it: &Signable| {
                 (it.epoch.committee(), it.epoch.genesis()) == (epoch.committee(), epoch.genesis())
             };

@@ -10,6 +10,7 @@ mod by_file;
 mod done;
 mod in_force;
 mod orders;
+mod policies;
 mod presigned;
 mod signable;
 mod submit;
@@ -53,6 +54,7 @@ pub enum Signing {
 impl Session {
     /// Checks, signs and submits one item. It fails only if no part of it is known to have taken effect.
     pub async fn carry_out(&self, mut item: Signable) -> Result<Done> {
+        self.attach_policies(&mut item)?;
         self.check(std::slice::from_ref(&item), Signing::Now).await?;
         self.sign_now(&mut item).await?;
         self.submit_one(&item).await
@@ -61,6 +63,7 @@ impl Session {
     /// Fails if any item is unsound, or if the service is sure to refuse it.
     pub async fn check(&self, items: &[Signable], signing: Signing) -> Result<()> {
         items.iter().try_for_each(Signable::check)?;
+        items.iter().try_for_each(Signable::check_policies)?;
         for item in items {
             self.refuse_returners(item).await?;
         }
@@ -100,13 +103,18 @@ impl Session {
     /// Signs a [checked](Self::check) item that will be submitted at once.
     pub async fn sign_now(&self, item: &mut Signable) -> Result<()> {
         self.shorten_window(item).await?;
+        self.keep_new_policies(item)?;
         self.sign_confirmed(item)
+    }
+
+    /// Saves the documents of an item that founds a committee or backs a change of its policy.
+    pub fn keep_new_policies(&self, item: &Signable) -> Result<()> {
+        item.backed_change().map_or(Ok(()), |_| self.keep_policies(&item.policies))
     }
 
     /// Terms that live for `life_ms`, or by default for `usual_ms` if the epoch and the network allow that long.
     pub async fn terms(
         &self,
-
         view: &CommitteeView,
         life_ms: Option<Millis>,
         usual_ms: Millis,

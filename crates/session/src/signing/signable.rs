@@ -8,8 +8,8 @@ use super::foreseen;
 use crate::error::{unverified, usage};
 use anyhow::Result;
 use quorate_client::guards::Hindsight;
-use quorate_client::words;
-use quorate_crypto::{Hash, PublicKey};
+use quorate_client::{Policies, words};
+use quorate_crypto::{Hash, PublicKey, Reason};
 use quorate_keys::Signer;
 use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::reply::ProposalView;
@@ -53,6 +53,15 @@ pub struct Signable {
     /// For an approval of a decision in a file: the reports of theft that stood when it was drafted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reported: Vec<quorate_protocol::ReportedKey>,
+    /// The documents that its review reads. Their hashes vouch for them.
+    #[serde(default, skip_serializing_if = "Policies::is_empty")]
+    pub policies: Policies,
+    /// For a withdrawal of a decision: a stopper may sign it, as well as the opener.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stop: bool,
+    /// For a rejection of a decision: why. Each key signs that with its vote.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
 }
 
 /// What a signature does.
@@ -102,6 +111,9 @@ impl Signable {
             whole: false,
             against: None,
             reported: Vec::new(),
+            policies: Policies::default(),
+            stop: false,
+            reason: None,
         }
     }
 
@@ -188,7 +200,13 @@ impl Signable {
             Act::Report { .. } => true,
             Act::Order { .. } => epoch.committee() == Name::fleet(),
         };
-        if !sound {
+        let has_its_reason =
+            |by: &Endorsement| by.signature.reason() == self.reason.as_ref().map(Reason::as_str);
+        let may_say_why = matches!(self.act, Act::VoteOnDecision { choice: Choice::Reject, .. });
+        if !sound
+            || self.reason.is_some() && !may_say_why
+            || !self.signatures.iter().all(has_its_reason)
+        {
             return Err(unverified("the request was altered, or belongs to another epoch"));
         }
         match self.signatures.iter().find(|by| !by.key.verify(&self.message(by.key), &by.signature))
@@ -211,7 +229,8 @@ impl Signable {
                 (member.is_some_and(|it| it.may_open), Refusal::NotAnOpener { epoch })
             }
             Act::VoteOnDecision { choice: Choice::Withdraw, open } => {
-                (open.body.opener == *key, Refusal::NotTheAuthor)
+                let may_stop = self.stop && self.epoch.is_stopper(key);
+                (may_stop || open.body.opener == *key, Refusal::NotTheAuthor)
             }
             Act::VoteOnProposal { choice: Choice::Withdraw, proposal } => {
                 (proposal.body.proposer == *key, Refusal::NotTheAuthor)
@@ -308,12 +327,17 @@ impl Signable {
     pub fn sign(&mut self, signer: &dyn Signer) -> Result<()> {
         let key = signer.public_key();
         if self.takes(&key) {
+            self.check_policies()?;
             let open = match &self.act {
                 Act::Open { .. } => Some(self.open(key).canonical_bytes()),
                 Act::VoteOnDecision { open, .. } => Some(open.body.canonical_bytes()),
                 _ => None,
             };
-            let signature = signer.sign_about(&self.message(key), open.as_deref())?;
+            let sign = |message: &[u8]| signer.sign_about(message, open.as_deref());
+            let signature = match &self.reason {
+                None => sign(&self.message(key))?,
+                Some(why) => sign(&why.message(&self.message(key))?)?.with_reason(why)?,
+            };
             self.signatures.push(Endorsement { key, signature });
         }
         Ok(())
@@ -325,7 +349,9 @@ impl Signable {
 
     /// Takes the signatures of `other` if it is a copy of this, signed elsewhere.
     pub fn merge(&mut self, other: &Self) -> bool {
-        let same = self.epoch.hash() == other.epoch.hash() && self.act == other.act;
+        let same = self.epoch.hash() == other.epoch.hash()
+            && self.act == other.act
+            && self.reason == other.reason;
         // Each copy has brought approvals of its own proposal.
         if self.approve && !self.signatures.is_empty() && !other.signatures.is_empty() {
             return same && self.signatures == other.signatures;
@@ -352,7 +378,7 @@ impl Signable {
         })
     }
 
-    /// The bytes that `key` signs.
+    /// The bytes that `key` signs, unless it gives a reason.
     pub(super) fn message(&self, key: PublicKey) -> Vec<u8> {
         let vote = |subject, id, choice| {
             Vote::message_for(subject, &self.epoch.hash(), &id, choice).into()
@@ -432,7 +458,7 @@ impl Signable {
             Request::Propose(proposal) => Act::VoteOnProposal { choice, proposal: *proposal },
             _ => return None,
         };
-        Some(Self::new(judge, act))
+        Some(Self { policies: self.policies.clone(), ..Self::new(judge, act) })
     }
 
     /// Whether this approves a proposal, and needs no signature but those of `keys` to pass it.

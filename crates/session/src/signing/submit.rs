@@ -86,8 +86,14 @@ impl Session {
             _ => Ok(()),
         };
         done.setback = afterwards.err().or_else(|| done.stop_that_waits());
-        if let Err(why) = self.first_opened(&done).await {
+        let first = self.first_opened(&done).await;
+        if let Err(why) = first {
             done.setback = Some(why.context("the decision that has the reference is not verified"));
+        } else if let Some(stopper) = first.ok().flatten().and_then(|it| it.stopper()) {
+            let why = format!(
+                "{stopper} stopped it, so its reference stays taken; ask them before you open it under another"
+            );
+            done.setback = Some(Stop::NotApproved(why).into());
         } else if matches!(&done.reply, Reply::Opened(it) if it.tally.outcome == Outcome::Interrupted)
         {
             let why = "nothing can approve it now, and its reference stays taken; \

@@ -1,0 +1,83 @@
+//! `quorate decision stop`.
+
+use crate::commands::print_done;
+use crate::edits;
+use crate::exit::usage;
+use crate::session::Session;
+use crate::signing::Offline;
+use anyhow::{Context, Result};
+use quorate_client::words::list;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Choice, Failure, Name, Reference, Refusal, Subject};
+use quorate_session::signing::Signing;
+use quorate_session::verified::IdPrefix;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(group(clap::ArgGroup::new("which").required(true)))]
+pub struct Args {
+    /// The committee's name
+    #[arg(value_parser = edits::name)]
+    committee: Name,
+    /// The id, or its first digits
+    #[arg(group = "which")]
+    id: Option<IdPrefix>,
+    /// Stop the decision that has this reference
+    #[arg(long, group = "which", value_name = "TEXT", value_parser = Reference::pasted)]
+    reference: Option<Reference>,
+    #[command(flatten)]
+    offline: Offline,
+}
+
+pub async fn run(
+    session: &Session,
+    Args { committee, id, reference, offline }: Args,
+) -> Result<()> {
+    let certificate = match reference {
+        Some(reference) => session.find(committee, reference).await?,
+        None => {
+            let digits = id.context("clap demands an id or a reference")?;
+            session
+                .decision(committee, session.resolve(committee, Subject::Decision, &digits).await?)
+                .await?
+        }
+    };
+    let (epoch, opener) = (certificate.epoch.clone(), certificate.open.body.opener);
+    let mut warning = "";
+    if offline.signing() == Signing::Now {
+        let keys = session.signing_keys()?;
+        if !keys.iter().any(|key| epoch.is_stopper(key)) {
+            let (number, stoppers) = (epoch.number(), list(&epoch.config().stoppers));
+            return Err(usage(format!(
+                "this key is not a stopper in epoch {number} of {committee}, which judges the decision; its stoppers: {stoppers}"
+            )));
+        }
+        if keys.contains(&opener) {
+            warning = "WARNING: you opened it, so this only withdraws it, and its reference can be used again.\n";
+        }
+    }
+    let stop = async {
+        let mut item = session.draft_vote(certificate, Choice::Withdraw, offline.signing()).await?;
+        item.stop = true;
+        session.ask_and_send_one(item, warning, &offline).await
+    };
+    print_done(session, stop.await.map_err(|why| with_next_step(why, committee))?)
+}
+
+/// A stop that comes too late leaves its user with a payment that may still go out.
+fn with_next_step(why: anyhow::Error, committee: Name) -> anyhow::Error {
+    let Some(Failure::Refused(Refusal::DecisionEnded { tally })) = why.downcast_ref() else {
+        return why;
+    };
+    let next_step = match tally.outcome {
+        Outcome::Approved => format!(
+            "it is NOT stopped. Unless it has been paid, `quorate rotation propose {committee} --freeze` still holds it"
+        ),
+        Outcome::Interrupted => {
+            "nothing can approve it any more, but it may have been paid before".into()
+        }
+        Outcome::Withdrawn => "if its opener withdrew it, its reference can be used again".into(),
+        _ => "it will not be paid, but its reference can be used again".into(),
+    };
+    why.context(next_step)
+}
