@@ -37,7 +37,7 @@ CHAINS, CERTIFICATES, ROSTERS = load("chains"), load("certificates"), load("rost
 SAFEGUARDS, REVOCATIONS = load("safeguards"), load("revocations")
 REPORTS, RULES = load("reports"), load("rules")
 GENERATIONS, ENVELOPES = load("generations"), load("envelopes")
-FOUNDINGS = load("foundings")
+FOUNDINGS, PAYMENTS = load("foundings"), load("payments")
 
 
 def each(cases):
@@ -79,6 +79,7 @@ def test_epoch_hashes():
         + REPORTS["epochs"]
         + RULES["epochs"]
         + FOUNDINGS["epochs"]
+        + PAYMENTS["epochs"]
     ):
         assert parse(vector["epoch"], Epoch).hash == vector["hash"]
 
@@ -119,7 +120,7 @@ def test_enrolment(case):
         check_enrollable(case["key"])
 
 
-@each(SIGNATURES["signatures"] + ENVELOPES["signatures"])
+@each(SIGNATURES["signatures"] + ENVELOPES["signatures"] + PAYMENTS["signatures"])
 def test_signature(case):
     with verdict(case["valid"]):
         check_signature(case["key"], bytes.fromhex(case["message"]), case["signature"])
@@ -132,6 +133,7 @@ def test_signature(case):
     + REPORTS["invalid_epochs"]
     + RULES["invalid_epochs"]
     + ENVELOPES["invalid_epochs"]
+    + PAYMENTS["invalid_epochs"]
 )
 def test_invalid_epoch(case):
     with pytest.raises(Invalid):
@@ -147,6 +149,7 @@ def test_invalid_epoch(case):
     + ENVELOPES["chains"]
     + GENERATIONS["chains"]
     + FOUNDINGS["chains"]
+    + PAYMENTS["chains"]
 )
 def test_chain(case):
     trust, chain = parse(CHAINS["trust"], Trust), parse(case["chain"], Chain)
@@ -178,6 +181,14 @@ def test_certificate_under_a_rule(case):
     certificate = parse(case["certificate"], Certificate)
     with verdict(case["valid"]):
         quorate.verify_certificate(certificate, chain, parse(RULES["trust"], Trust))
+
+
+@each(PAYMENTS["cases"])
+def test_certificate_with_a_stop_or_a_reason(case):
+    chain = quorate.VerifiedChain.trusting(parse(PAYMENTS["captured"], Epoch))
+    with verdict(case["valid"]):
+        certificate = parse(case["certificate"], Certificate)
+        quorate.verify_certificate(certificate, chain, parse(PAYMENTS["trust"], Trust))
 
 
 @each(REVOCATIONS["clearances"])

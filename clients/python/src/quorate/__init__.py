@@ -40,6 +40,7 @@ from .messages import (
     SignedProposal,
     Terms,
     Vote,
+    transfer,
 )
 from .proofs import Certificate, Chain
 from .roster import RosterHistory
@@ -131,6 +132,7 @@ __all__ = [
     "load_public_key",
     "shard_of",
     "to_json",
+    "transfer",
     "verify_audit",
     "verify_certificate",
     "verify_chain",

@@ -68,6 +68,13 @@ class Client:
         """As it was first read. Its number of shards never changes, but its limits can."""
         return self.transport.get("/network", Network)
 
+    def add_policy(self, text: str) -> str:
+        """Checks a policy's document, and returns its hash for `Config.policy`.
+
+        Nobody can found, propose or approve a new policy through a client that was not given it.
+        """
+        return self.core.run("add_policy", str, text=text)
+
     def first_epoch(self, name: str, config: Config) -> Epoch:
         """The first epoch of a new committee, which names the present generation of its shard.
 

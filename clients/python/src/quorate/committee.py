@@ -195,6 +195,7 @@ class Committee:
         """Signs without sending, so that approvals can be gathered for an `Approved`."""
         call("check_new", bool, epoch=next)
         self.check_added_keys(next)
+        self._run("check_policy", bool, next=next)
         terms = _with_nonce(self._terms("proposal", life))
         body = self._rotation(Proposal(next, proposer.public_key, terms)).request
         return unsent(SignedProposal(body, signature_by(proposer, body.message)))

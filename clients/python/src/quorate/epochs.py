@@ -130,6 +130,10 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     """The last that it gave. `Epoch.successor` sets this and `reported`."""
     rules: tuple[Rule, ...] = ()
     """If there are any, `threshold` is 0 and each decision names one."""
+    policy: Hash | None = None
+    """The hash of the document that says what a gate may pay. `Client.add_policy` gives it."""
+    stoppers: tuple[str, ...] = ()
+    """The members who may stop any open decision."""
 
     def __post_init__(self) -> None:
         force_setattr(self, "revoked", tuple(sorted(set(map(check_key, self.revoked)))))
@@ -146,10 +150,13 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         stop_threshold: int | None = None,
         max_life: timedelta = timedelta(days=7),
         frozen: bool | None = None,
+        policy: str | None = None,
+        stoppers: Iterable[str] = (),
     ) -> Config:
         """Give `threshold` or `rules`. The rotation threshold defaults to the least that is safe.
 
-        Unless `frozen` is given, `Epoch.successor` leaves a frozen committee frozen.
+        Unless `frozen` is given, `Epoch.successor` leaves a frozen committee frozen. Unless
+        `policy` is given, it leaves the policy as it is.
         """
         config = _changed(
             call("new_config", Raw, members=tuple(members), threshold=threshold),
@@ -159,6 +166,8 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
             stop_threshold=stop_threshold,
             max_life_ms=max_life // MILLISECOND,
             frozen=frozen,
+            policy=policy,
+            stoppers=tuple(stoppers),
         )
         return config._meaning(keeps_freeze=frozen is None)
 
@@ -175,6 +184,9 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         stop_threshold: int | None = None,
         max_life: timedelta | None = None,
         frozen: bool | None = None,
+        policy: str | None = None,
+        stoppers: Iterable[str] = (),
+        remove_stoppers: Iterable[str] = (),
     ) -> Config:
         """Removes by name, then adds. A threshold that was the default follows the default.
 
@@ -193,6 +205,9 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
             stop_threshold=stop_threshold,
             max_life_ms=None if max_life is None else max_life // MILLISECOND,
             frozen=frozen,
+            policy=policy,
+            stoppers=tuple(stoppers),
+            remove_stoppers=tuple(remove_stoppers),
         )
         return config._meaning(self._keeps_freeze and frozen is None)
 
@@ -279,14 +294,21 @@ class Epoch(Signable, frozen=True, dict=True):
         """One that names no generation. To found a committee, use `Client.first_epoch`."""
         return cls(network, committee, ZERO_HASH, 1, ZERO_HASH, config)
 
-    def successor(self, config: Config, *, pardon: Iterable[str] = ()) -> Epoch:
+    def successor(
+        self, config: Config, *, pardon: Iterable[str] = (), end_policy: bool = False
+    ) -> Epoch:
         """What is revoked, reported or pardoned is carried on, whether or not `config` lists it.
 
         `pardon` names reported keys that were not stolen. A key that leaves with or during a freeze
         must be revoked. If it was not stolen, replace it after the thaw.
+
+        The policy is carried on too, unless `config` has another or `end_policy` is set.
         """
         if self.config.frozen and config._keeps_freeze and not config.frozen:
             config = config.changed(frozen=True)
+        policy = None if end_policy else config.policy or self.config.policy
+        if policy != config.policy:
+            config = config._with(policy=policy)
         arguments = {"config": config, "pardon": tuple(pardon)}
         return call("successor", Epoch, epoch=self, nonce=secrets.token_hex(16), **arguments)
 

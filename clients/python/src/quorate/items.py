@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, ClassVar, Generic, TypeVar, cast
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from .core import call, message
 from .epochs import Epoch
 from .errors import Held, StillOpen
 from .guard import Guard, exempt
@@ -46,8 +47,17 @@ class _Item(Generic[Body, Count]):
 
     def sign_vote(self, choice: Choice, signer: Signer) -> Vote:
         """Signs without sending, for `Client.batch`."""
-        message = vote_message(self.subject, self.epoch_hash, self.id, choice)
+        return self._signed(choice, signer, None)
+
+    def _signed(self, choice: Choice, signer: Signer, reason: str | None) -> Vote:
+        plain = vote_message(self.subject, self.epoch_hash, self.id, choice)
         shown = self.request if isinstance(self.request, Open) else None
+        if reason is None:
+            signature = signature_by(signer, plain, shown)
+        else:
+            reasoned = message("reasoned_message", message=plain.hex(), reason=reason)
+            signature = signature_by(signer, reasoned, shown)
+            signature = call("with_reason", str, signature=signature, reason=reason)
         vote = Vote(
             committee=self.committee.name,
             subject=self.subject,
@@ -55,7 +65,7 @@ class _Item(Generic[Body, Count]):
             epoch_hash=self.epoch_hash,
             choice=choice,
             voter=signer.public_key,
-            signature=signature_by(signer, message, shown),
+            signature=signature,
         )
         return unsent(vote)
 
@@ -115,11 +125,24 @@ class Decision(_Item[Open, Tally]):
     guard: Guard | None = field(default=None, compare=False, repr=False)
     """Present if an inbox stream gave it."""
 
-    def sign_vote(self, choice: Choice, signer: Signer) -> Vote:
-        vote = super().sign_vote(choice, signer)
+    def sign_vote(self, choice: Choice, signer: Signer, *, reason: str | None = None) -> Vote:
+        """Signs without sending, for `Client.batch`. Only a rejection may have a `reason`."""
+        vote = self._signed(choice, signer, reason)
         if choice == "approve":
             (self.guard.cover if self.guard else exempt)(vote)
         return vote
+
+    def reject(self, signer: Signer, *, reason: str | None = None) -> Tally:
+        """`reason` is one line of up to 280 bytes. It is signed, and all who read this see it."""
+        vote = self.sign_vote("reject", signer, reason=reason)
+        return cast(Tally, self.committee.client.submit(vote))
+
+    def stop(self, stopper: Signer) -> Tally:
+        """Ends it for good, even after this key's approval. Its reference then stays taken.
+
+        If the stopper opened it, this is a plain withdrawal, which frees the reference.
+        """
+        return self._vote("withdraw", stopper)
 
     @property
     def payload(self) -> bytes:
@@ -168,6 +191,7 @@ class Rotation(_Item[Proposal, ProposalView]):
         """Signs without sending, for `Client.batch`."""
         if choice == "approve":
             self.committee.check_added_keys(self.next)
+            self.committee._run("check_policy", bool, next=self.next)
         return super().sign_vote(choice, signer)
 
     def veto(self, signer: Signer) -> ProposalView:

@@ -138,6 +138,11 @@ class Vote(Signable, frozen=True, weakref=True):
     signature: Signature
 
 
+def transfer(amount: str, to: str) -> bytes:
+    """The payload that pays an amount, such as `"20 ETH"`, to an address."""
+    return message("transfer", amount=amount, to=to)
+
+
 def vote_message(subject: Subject, epoch_hash: str, id: str, choice: Choice) -> bytes:
     return message("vote_message", subject=subject, epoch_hash=epoch_hash, id=id, choice=choice)
 

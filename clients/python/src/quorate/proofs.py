@@ -93,6 +93,16 @@ class Certificate(Signable, frozen=True):
         return self.open.body.rule
 
     @property
+    def stopper(self) -> str | None:
+        """The member who stopped it, if it was withdrawn by anyone but its opener."""
+        return cast(str | None, call("remarks", dict, certificate=self._bare())["stopper"])
+
+    @property
+    def reasons(self) -> dict[str, str]:
+        """Why members rejected it, by their names. Escape the words before you show them."""
+        return cast(dict[str, str], call("remarks", dict, certificate=self._bare())["reasons"])
+
+    @property
     def receipt_message(self) -> bytes:
         return message("receipt_message", certificate=self._bare())
 
