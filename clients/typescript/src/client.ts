@@ -13,7 +13,7 @@ import type { StreamOptions } from "./streams.js";
 import { Transport } from "./transport.js";
 import type { Abortable, Persistent } from "./waiting.js";
 import { type Pending, type Position, Watch } from "./watch.js";
-import type { Committees, Epoch, NetworkView, PublicKey, Write } from "./wire.js";
+import type { Committees, Epoch, Hash, NetworkView, PublicKey, Write } from "./wire.js";
 import { type Reply, orThrow, submitAll, unsent } from "./writes.js";
 
 export interface ClientOptions {
@@ -48,6 +48,14 @@ export class Client {
   /** As it was first read. Its number of shards never changes, but its limits can. */
   async network(options?: Abortable): Promise<NetworkView> {
     return (this.#network ??= await this.session.transport.get<NetworkView>("/network", options));
+  }
+
+  /**
+   * Checks a policy's document, and gives its hash for the field `policy`. Nobody can found, propose or
+   * approve a new policy through a client that was not given it.
+   */
+  addPolicy(text: string): Hash {
+    return this.session.now("add_policy", { text });
   }
 
   /** Founds a committee. Every member signs, those of weight 0 too, and every guardian. */

@@ -1,4 +1,4 @@
-import { newNonce, toHex } from "./bytes.js";
+import { fromHex, newNonce, toHex } from "./bytes.js";
 import type { Client } from "./client.js";
 import { type Handle, call } from "./core.js";
 import { hashOf } from "./epochs.js";
@@ -17,6 +17,11 @@ export type Opening = Omit<wire.Open, "committee" | "genesis" | "opener" | "term
   /** Lets it have no `reference`. If it is then opened again, both decisions can be approved. */
   noReference?: boolean;
 };
+
+/** The payload that pays an amount, such as `"20 ETH"`, to an address. */
+export function transfer(amount: string, to: string): Uint8Array {
+  return fromHex(call("transfer", { amount, to }));
+}
 
 export interface Timed extends Abortable {
   /** How long it may stay open. The default is a day, or three for a proposal, if that is allowed. */
@@ -180,6 +185,7 @@ export class Committee {
     call("check_new", { epoch: next });
     await this.run("check_next", { next }, options);
     await this.run("check_added_keys", { next }, options);
+    await this.run("check_policy", { next }, options);
     const terms = await this.#terms("proposal", options);
     const body = { next, proposer: proposer.publicKey, terms: terms() };
     const { id, message } = call<Digest>("proposal", { proposal: body });

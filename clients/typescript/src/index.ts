@@ -2,7 +2,7 @@
 
 export { Client, type ClientOptions } from "./client.js";
 export { type Cluster, parseCluster } from "./cluster.js";
-export type { Committee, Opening, Timed } from "./committee.js";
+export { type Committee, type Opening, type Timed, transfer } from "./committee.js";
 export { type Founding, type Succession, hashOf, opener, successor, voter } from "./epochs.js";
 export { Failure, Held, Interrupted, Invalid, QuorateError } from "./errors.js";
 export { Refused, Unknown, Unrecognized } from "./errors.js";

@@ -30,10 +30,22 @@ export interface ProposalItem {
 
 export type Ballot = Omit<wire.Vote, "voter" | "signature">;
 
-export async function signed(ballot: Ballot, signer: Signer, open?: wire.Open): Promise<wire.Vote> {
-  const message = call<string>("vote_message", { ...ballot, committee: undefined });
-  const signature = await signatureBy(signer, message, open);
+export async function signed(
+  ballot: Ballot,
+  signer: Signer,
+  open?: wire.Open,
+  reason?: string,
+): Promise<wire.Vote> {
+  let message = call<string>("vote_message", { ...ballot, committee: undefined });
+  if (reason !== undefined) message = call("reasoned_message", { message, reason });
+  let signature = await signatureBy(signer, message, open);
+  if (reason !== undefined) signature = call("with_reason", { signature, reason });
   return { ...ballot, voter: signer.publicKey, signature };
+}
+
+export interface Reasoned {
+  /** Why you reject, in one line of up to 280 bytes. It is signed, and all who read the decision see it. */
+  reason?: string;
 }
 
 function awaited(id: wire.Id, { generation_id }: wire.Terms): object {
@@ -57,17 +69,26 @@ export class Decision extends Question {
   }
 
   /** Signs without sending, for `Client.batch`. */
-  async signVote(choice: wire.Choice, signer: Signer) {
+  async signVote(choice: wire.Choice, signer: Signer, { reason }: Reasoned = {}) {
     const [{ subject, id, epoch, committee }, inbox] = [this, this.#inbox];
     const ballot = { committee: committee.name, subject, id, epoch_hash: this.#epochHash, choice };
-    const vote = await signed(ballot, signer, this.request);
+    const vote = await signed(ballot, signer, this.request, reason);
     const isGuarded = inbox && choice === "approve";
     return unsent({ vote }, isGuarded ? { inbox, committee: committee.handle, epoch } : undefined);
   }
 
-  async vote(choice: wire.Choice, signer: Signer, options?: Abortable) {
-    const request = await this.signVote(choice, signer);
-    return (await this.committee.client.submit(request, options)) as wire.Tally;
+  async vote(choice: wire.Choice, signer: Signer, options: Abortable & Reasoned = {}) {
+    const { reason, ...rest } = options;
+    const request = await this.signVote(choice, signer, { reason });
+    return (await this.committee.client.submit(request, rest)) as wire.Tally;
+  }
+
+  /**
+   * Ends it for good, even after this key's approval. Its reference then stays taken. If the stopper
+   * opened it, this is a plain withdrawal, which frees the reference.
+   */
+  stop(stopper: Signer, options?: Abortable) {
+    return this.vote("withdraw", stopper, options);
   }
 
   /** All that a person should see before `voter` votes, as it stands now. */
@@ -123,6 +144,7 @@ export class Rotation {
   /** Signs without sending, for `Client.batch`. */
   async signVote(choice: wire.Choice, signer: Signer) {
     const { subject, id, next } = this;
+    if (choice === "approve") await this.committee.run("check_policy", { next });
     const ballot = { committee: next.committee, subject, id, epoch_hash: next.parent, choice };
     return unsent({ vote: await signed(ballot, signer) });
   }

@@ -76,6 +76,21 @@ export class VerifiedCertificate extends Question {
     return this.#proof.outcome;
   }
 
+  /** The member who stopped it, if it was withdrawn by anyone but its opener. */
+  get stopper(): string | undefined {
+    return this.#remarks().stopper ?? undefined;
+  }
+
+  /** Why members rejected it, by their names. Escape the words before you show them. */
+  get reasons(): Record<string, string> {
+    return this.#remarks().reasons;
+  }
+
+  #remarks(): { stopper: string | null; reasons: Record<string, string> } {
+    const certificate = { ...this.#proof, roster: undefined, clearance: undefined };
+    return call("remarks", { certificate });
+  }
+
   /** The whole proof, as `quorate verify` reads it. */
   toJSON(): Portable<wire.Certificate> {
     return this.#proof;

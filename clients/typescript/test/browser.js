@@ -14,14 +14,14 @@ const browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
 after(() => browser.close());
 
 /** Gives the page's origin. */
-export async function servePage(t, { folder, save, file = "demo/cluster.toml" }, pinned) {
+export async function servePage(t, { folder, save, file = "demo/cluster.toml" }, pinned, ...more) {
   const port = await freePorts();
   await save(
     "pins.json",
     JSON.stringify(Object.fromEntries(pinned.map((it) => [it.name, it.genesis]))),
   );
   const options = `--cluster ${file} --pins pins.json --origin http://localhost:${port} --port ${port}`;
-  const server = spawn("node", [SERVER, ...options.split(" ")], {
+  const server = spawn("node", [SERVER, ...options.split(" "), ...more], {
     cwd: folder,
     stdio: ["ignore", "pipe", "inherit"],
   });

@@ -50,12 +50,12 @@ async function assertSigns(vector, message) {
 }
 
 each(
-  "messages.epochs safeguards.epochs revocations.epochs reports.epochs rules.epochs foundings.epochs",
+  "messages.epochs safeguards.epochs revocations.epochs reports.epochs rules.epochs foundings.epochs payments.epochs",
   ({ epoch, hash }) => assert.equal(hashOf(epoch), hash),
 );
 
 each(
-  "invalid-epochs.cases safeguards.invalid_epochs revocations.invalid_epochs reports.invalid_epochs rules.invalid_epochs envelopes.invalid_epochs",
+  "invalid-epochs.cases safeguards.invalid_epochs revocations.invalid_epochs reports.invalid_epochs rules.invalid_epochs envelopes.invalid_epochs payments.invalid_epochs",
   ({ epoch, what }) => judged(false, () => hashOf(epoch), what),
 );
 
@@ -96,20 +96,23 @@ each("signatures.keys", ({ key, enrollable, what }) =>
   judged(enrollable, () => call("check_key", { key }), what),
 );
 
-each("signatures.signatures envelopes.signatures", ({ key, message, signature, valid, what }) => {
-  const check = () =>
-    call("check_key", { key }) && call("check_signature", { key, message, signature });
-  judged(valid, check, what);
-});
+each(
+  "signatures.signatures envelopes.signatures payments.signatures",
+  ({ key, message, signature, valid, what }) => {
+    const check = () =>
+      call("check_key", { key }) && call("check_signature", { key, message, signature });
+    judged(valid, check, what);
+  },
+);
 
 each(
-  "chains.cases safeguards.cases revocations.cases reports.cases generations.chains rules.chains foundings.chains envelopes.chains",
+  "chains.cases safeguards.cases revocations.cases reports.cases generations.chains rules.chains foundings.chains envelopes.chains payments.chains",
   ({ chain, trusted, valid, what }, { trust }) =>
     judged(valid, () => verifyChain(chain, clusterOf(trust), trusted ? { trusted } : "any"), what),
 );
 
 each(
-  "certificates.cases references.cases rules.cases envelopes.certificates generations.certificates",
+  "certificates.cases references.cases rules.cases envelopes.certificates generations.certificates payments.cases",
   ({ certificate, valid, what }, { trust, captured }) => {
     const activated = hashOf(captured);
     judged(valid, () => call("verify_certificate", { certificate, trust, activated }), what);

@@ -1,6 +1,7 @@
 #!/usr/bin/env node
 
 import { once } from "node:events";
+import { readdir } from "node:fs/promises";
 import { createServer } from "node:http";
 import { isIP } from "node:net";
 import { parseArgs } from "node:util";
@@ -12,13 +13,14 @@ import { site } from "./site.js";
 
 const USAGE = `Serves the page on which people approve with passkeys and wallets
 
-Usage: quorate-page --cluster FILE --pins FILE --origin URL [--port PORT] [--host ADDRESS]
+Usage: quorate-page --cluster FILE --pins FILE --origin URL [--policies FOLDER] [--port PORT] [--host ADDRESS]
 
-  --cluster FILE  The cluster's cluster.toml. Its token is not used
-  --pins FILE     The committees to show, as JSON: {"NAME": "GENESIS"}
-  --origin URL    Where people open the page. Their passkeys work nowhere else
-  --port PORT     Where to listen, in plain HTTP [default: 8080]
-  --host ADDRESS  [default: 127.0.0.1]`;
+  --cluster FILE     The cluster's cluster.toml. Its token is not used
+  --pins FILE        The committees to show, as JSON: {"NAME": "GENESIS"}
+  --origin URL       Where people open the page. Their passkeys work nowhere else
+  --policies FOLDER  The committees' policy documents. A file that is added is served at once
+  --port PORT        Where to listen, in plain HTTP [default: 8080]
+  --host ADDRESS     [default: 127.0.0.1]`;
 
 /** Longer than any wait that a node allows. */
 const SILENCE_MS = 60_000;
@@ -29,6 +31,7 @@ async function main(): Promise<void> {
       cluster: { type: "string" },
       pins: { type: "string" },
       origin: { type: "string" },
+      policies: { type: "string" },
       port: { type: "string", default: "8080" },
       host: { type: "string", default: "127.0.0.1" },
       help: { type: "boolean", short: "h" },
@@ -48,9 +51,10 @@ async function main(): Promise<void> {
   }
   if (!/^\d+$/.test(values.port)) throw new Invalid(`${values.port} is not a port`);
   const [cluster, pins] = [await loadCluster(values.cluster), await loadPins(values.pins)];
+  if (values.policies) await readdir(values.policies);
   const nodes = new Transport({ ...cluster, token: undefined }, SILENCE_MS);
   if (origin.startsWith("https:") || values.host !== "127.0.0.1") await insistOnTokens(nodes);
-  const server = createServer(site(origin, cluster, pins, nodes));
+  const server = createServer(site(origin, cluster, pins, nodes, values.policies));
   await once(server.listen(Number(values.port), values.host), "listening");
   console.log(`serving ${origin} on ${values.host}:${values.port}`);
 }

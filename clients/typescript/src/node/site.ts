@@ -14,6 +14,7 @@ import type { Cluster } from "../cluster.js";
 import { Failure, Refused } from "../errors.js";
 import type { Geneses } from "../streams.js";
 import type { Transport } from "../transport.js";
+import { findPolicy } from "./policies.js";
 import { isQuota, relayPastQuota } from "./quota.js";
 
 const MAX_BODY_BYTES = 4 << 20;
@@ -46,6 +47,7 @@ export function site(
   cluster: Cluster,
   pins: Geneses,
   nodes: Transport,
+  policies?: string,
 ): RequestListener {
   const { network, fleet_genesis, restore, retired_keys, distrusted_keys } = cluster;
   const keys = cluster.nodes.map((it) => ({ ...it, address: new URL(origin).host }));
@@ -79,10 +81,12 @@ export function site(
       const sending = { ...asCaller, body: await bodyOf(request) };
       return forward(relayPastQuota(nodes, url.slice(3), sending), answer);
     }
-    // The committees' names are only for those whom the nodes let in.
+    // The committees' names and policies are only for those whom the nodes let in.
     const path = url.split("?")[0] ?? "";
-    if (path === "/pins.json") await nodes.send("/network", asCaller).catch(unlessQuota);
-    const found = files.get(path);
+    const hash = /^\/policies\/([\da-f]{64})\.json$/.exec(path)?.[1];
+    if (hash || path === "/pins.json") await nodes.send("/network", asCaller).catch(unlessQuota);
+    const policy = hash && policies && (await findPolicy(policies, hash));
+    const found = policy ? file("application/json", JSON.stringify(policy)) : files.get(path);
     if (!found) throw new Refused("no_such_route", "there is no such file");
     found(request, answer);
   }

@@ -61,12 +61,21 @@ export const time = (ms: number) =>
   isNaN(new Date(ms).getTime()) ? "the far future" : TIME.format(ms);
 export const count = (number: number, noun: string) =>
   `${number} ${noun}${number === 1 ? "" : "s"}`;
+/** The core writes `2days`, as the command line reads it. */
+export const spaced = (text: string) => text.replace(/\b(\d+)(days?)\b/g, "$1 $2");
 export const sentence = (text: string) =>
   text.replace(/^./, (it) => it.toUpperCase()).replace(/\.?$/, ".");
 
 export function trouble(error: unknown): HTMLElement {
   if (error instanceof DOMException && error.name === "NotAllowedError") {
     return notice("warn", "Nothing was signed. The passkey was cancelled, or did not verify you.");
+  }
+  if (error instanceof Unknown && error.details.refusal === "forbidden") {
+    return notice(
+      "bad",
+      "Your access token may not send this. Ask for one that can.",
+      small(error.message),
+    );
   }
   if (error instanceof Unknown) {
     const doubt = error.request && " What you signed may have counted. It is safe to try again.";

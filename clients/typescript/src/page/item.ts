@@ -3,8 +3,18 @@
 import type { Decision, Rotation, wire } from "../index.js";
 import { persistently, sleep } from "../waiting.js";
 import { type Content, Desk, type Tone, buttons, card, code, el, facts, fill } from "./dom.js";
-import { LATE_AFTER_MS, folded, heading, notice, sentence, small, time } from "./dom.js";
-import { changesCard, payloadCard } from "./matter.js";
+import {
+  LATE_AFTER_MS,
+  folded,
+  heading,
+  notice,
+  para,
+  sentence,
+  small,
+  spaced,
+  time,
+} from "./dom.js";
+import { changesCard, payloadCard, paymentCard } from "./matter.js";
 import type { MemberVisit } from "./visit.js";
 
 const REFRESH_EVERY_MS = 4000;
@@ -15,6 +25,7 @@ const ENDINGS: Partial<Record<wire.Outcome | wire.Clearance, [Tone, string]>> = 
   executed: ["good", "It has taken effect."],
   expired: ["warn", "It has expired."],
   stale: ["warn", "Another change took effect first."],
+  barred: ["warn", "It has ended, since a report of theft or a revocation stood in its way."],
 };
 
 function meter({ of, has, needs }: wire.Condition): Content {
@@ -43,9 +54,13 @@ function standing(review: wire.Review): Content {
       Vetoed: who("veto"),
       Expires: canExpire && time(review.deadline_ms),
     }),
+    review.subject === "decision" &&
+      review.reasons.map(([name, why]) =>
+        para(el("strong", {}, name), " says: ", el("bdi", {}, why)),
+      ),
     delay &&
       small(
-        `Once approved it waits ${delay.length}. Then only vetoes stop it, and no rejection does.`,
+        `Once approved it waits ${spaced(delay.length)}. Then only vetoes stop it, and no rejection does.`,
       ),
   );
 }
@@ -57,6 +72,13 @@ function news(review: wire.Review, own: wire.PublicKey): Content {
     const { why, remedy } = review.held;
     const tone = review.clearance === "revoked" ? "bad" : "warn";
     return notice(tone, yours, `It is approved, but HELD, since ${why}. `, small(remedy));
+  }
+  if (review.subject === "decision" && review.stopper) {
+    return notice(
+      "warn",
+      yours,
+      `It was stopped by ${review.stopper}, and will never be approved.`,
+    );
   }
   if (review.outcome !== "open") {
     const ending = (review.subject === "decision" && review.clearance) || review.outcome;
@@ -79,16 +101,29 @@ export async function itemView(
   kind: "decision" | "rotation",
   id: string,
 ) {
-  visit.show(heading("Verifying…"));
-  return follow(visit, await (await visit.committee(name))[kind](id, visit));
+  const outage = el("div", { role: "status" });
+  visit.show(heading("Verifying…"), outage);
+  const late = notice("bad", "The service has not answered. This page keeps trying.");
+  setTimeout(() => fill(outage, late), LATE_AFTER_MS);
+  const read = async () => (await visit.committee(name))[kind](id, visit);
+  return follow(visit, await persistently<Decision | Rotation>({ signal: visit.signal }, read));
 }
 
-async function follow({ signer, signal, show }: MemberVisit, item: Decision | Rotation) {
-  const [own, desk] = [signer.publicKey, new Desk()];
+async function follow(visit: MemberVisit, item: Decision | Rotation) {
+  const { signer, signal, show } = visit;
+  const [own, desk, matter] = [signer.publicKey, new Desk(), el("div", {})];
+  const reason = el("input", { type: "text" });
   const [votes, controls] = [el("div", {}), el("div", {})];
   const [said, outage] = [el("div", { role: "status" }), el("div", { role: "status" })];
   const drawn = new Map<Element, string>();
-  let review = await item.review(own, { signal });
+  let review = await persistently({ signal }, reviewed);
+
+  async function reviewed() {
+    const first = await item.review(own, { signal });
+    return (await visit.fetchPolicies(first.missing_policies))
+      ? item.review(own, { signal })
+      : first;
+  }
 
   /** A part that has not changed keeps its focus and its tick. */
   function redraw(part: Element, basis: unknown, content: () => Content) {
@@ -99,6 +134,11 @@ async function follow({ signer, signal, show }: MemberVisit, item: Decision | Ro
   function draw(latest: wire.Review) {
     review = latest;
     fill(outage);
+    redraw(matter, review.missing_policies, () =>
+      review.subject === "proposal"
+        ? changesCard(review, own)
+        : item.subject === "decision" && [paymentCard(review), payloadCard(review, item)],
+    );
     redraw(votes, review, () => standing(review));
     redraw(said, review, () => news(review, own));
     redraw(controls, [review.choices, review.warnings], ballot);
@@ -113,7 +153,8 @@ async function follow({ signer, signal, show }: MemberVisit, item: Decision | Ro
         return;
       }
     }
-    await item.vote(choice, signer);
+    const why = choice === "reject" && item.subject === "decision" && reason.value.trim();
+    await item.vote(choice, signer, why ? { reason: why } : {});
     draw(await latest());
     desk.tell();
   }
@@ -124,7 +165,16 @@ async function follow({ signer, signal, show }: MemberVisit, item: Decision | Ro
       choices.includes(choice) && desk.button(label, look, () => vote(choice, warnings));
     const isConsent = review.subject === "proposal" && review.is_consent;
     const approve = button("approve", isConsent ? "Consent and join" : "Approve", "main");
-    const all = buttons(approve, button("reject", "Reject", "bad"), button("veto", "Veto", "bad"));
+    const [reject, stop] = [button("reject", "Reject", "bad"), button("withdraw", "Stop", "bad")];
+    const all = [
+      buttons(approve, reject, button("veto", "Veto", "bad"), stop),
+      reject && small("Votes are final."),
+      stop &&
+        small("A stop ends it for good, even after your approval, and no retry opens it again."),
+      reject &&
+        item.subject === "decision" &&
+        el("label", {}, "If you reject it, you may say why", reason),
+    ];
     if (!approve || warnings.length === 0) return all;
     const tick = el("input", {
       type: "checkbox",
@@ -140,8 +190,7 @@ async function follow({ signer, signal, show }: MemberVisit, item: Decision | Ro
       fill(outage, notice("bad", doubt, failure && small(failure.message)));
     };
     const timer = setTimeout(onOutage, LATE_AFTER_MS);
-    const read = () => item.review(own, { signal });
-    return persistently({ signal, onOutage }, read).finally(() => clearTimeout(timer));
+    return persistently({ signal, onOutage }, reviewed).finally(() => clearTimeout(timer));
   }
 
   const { name, genesis } = item.committee;
@@ -154,9 +203,7 @@ async function follow({ signer, signal, show }: MemberVisit, item: Decision | Ro
       Rule: decision?.rule,
       [decision ? "Opened by" : "Proposed by"]: review.author ?? "a key with no seat",
     }),
-    review.subject === "proposal"
-      ? changesCard(review, own)
-      : decision && payloadCard(review, decision),
+    matter,
     votes,
     said,
     controls,

@@ -4,6 +4,8 @@ import { type ErrorBody, failureOf } from "../errors.js";
 import { Client, type Committee, type Geneses, Invalid, Refused } from "../index.js";
 import type { Settings } from "../node/site.js";
 import { type Content, Desk, buttons, el, fill, heading, para, trouble } from "./dom.js";
+import { LATE_AFTER_MS } from "./dom.js";
+import { historyView } from "./history.js";
 import { itemView } from "./item.js";
 import { enrolView, keyView, savedSigner } from "./key.js";
 import { planView } from "./plan.js";
@@ -24,8 +26,9 @@ function showFailure(error: unknown): void {
   show(heading("This cannot be shown"), trouble(error), buttons(again));
 }
 
-async function read<T>(path: string, token?: string): Promise<T> {
-  const answer = await fetch(path, { headers: token ? { authorization: `Bearer ${token}` } : {} });
+async function read<T>(path: string, token?: string, signal?: AbortSignal): Promise<T> {
+  const headers = token ? { authorization: `Bearer ${token}` } : undefined;
+  const answer = await fetch(path, { headers, signal });
   const body: unknown = await answer.json();
   if (!answer.ok) throw failureOf(body as ErrorBody);
   return body as T;
@@ -55,12 +58,21 @@ async function signIn(): Promise<[Geneses, string?]> {
   });
 }
 
+function decoded(part: string): string {
+  try {
+    return decodeURIComponent(part);
+  } catch {
+    throw new Invalid("this link is damaged; ask for it again");
+  }
+}
+
 function route(visit: Visit): Promise<void> | void {
   const signer = savedSigner();
   if (!signer) return enrolView(visit);
-  const [place, name, kind, id] = location.hash.slice(2).split("/").map(decodeURIComponent);
+  const [place, name, kind, id] = location.hash.slice(2).split("/").map(decoded);
   const member = { ...visit, signer };
   if (place === "key") return keyView(member);
+  if (place === "history") return historyView(member, name);
   if (place === "plan") return planView(member);
   if (place === "theft") return theftView(member);
   if (place !== "committees" || !name || !id) return waitingView(member);
@@ -81,6 +93,15 @@ async function start(): Promise<void> {
     return it;
   };
 
+  const fetchPolicies = async (hashes: readonly string[]) => {
+    // Without a document the review says what is missing, and a stop or a veto still works.
+    const add = (hash: string) =>
+      read<string>(`/policies/${hash}.json`, token, AbortSignal.timeout(LATE_AFTER_MS))
+        .then((text) => client.addPolicy(text) === hash)
+        .catch(() => false);
+    return (await Promise.all(hashes.map(add))).includes(true);
+  };
+
   let leaving = new AbortController();
   const go = (address?: string) => {
     if (address) history.pushState(null, "", address);
@@ -98,6 +119,7 @@ async function start(): Promise<void> {
       network: cluster.network,
       pins,
       committee,
+      fetchPolicies,
       signal,
       show: showHere,
       go,

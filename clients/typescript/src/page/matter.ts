@@ -12,7 +12,9 @@ import {
   list,
   notice,
   para,
+  sentence,
   small,
+  spaced,
 } from "./dom.js";
 
 type Of<Subject> = Extract<wire.Review, { subject: Subject }>;
@@ -38,6 +40,15 @@ function unbroken(text: string): Content {
   return text.split(WORD).map((part, at) => (at % 2 ? offered(part) : part));
 }
 
+/** It stands above the payload, which is still shown whole. */
+export function paymentCard({ payment }: Of<"decision">): Content {
+  return [
+    payment?.words &&
+      card("What it pays", para(el("strong", { translate: false }, unbroken(payment.words)))),
+    payment?.warning && notice("bad", sentence(payment.warning)),
+  ];
+}
+
 export function payloadCard({ lines, is_text }: Of<"decision">, { payload }: Decision): Content {
   const marked = (line: string) =>
     code(line.split(ESCAPE).map((part, at) => (at % 2 ? el("mark", {}, part) : unbroken(part))));
@@ -59,18 +70,30 @@ export function payloadCard({ lines, is_text }: Of<"decision">, { payload }: Dec
 
 export function changeList(changes: Of<"proposal">["changes"], own: wire.PublicKey): Content {
   const change = ([mark, what, detail]: readonly [string, string, string]) => {
+    // A line of a policy has no subject.
+    if (!what) return detail;
+    if (what === "frozen") {
+      return el(
+        "strong",
+        { className: "warn" },
+        detail.endsWith("true") ? "Freezes it" : "Thaws it",
+      );
+    }
     const [verb, className] = MARKS[mark] ?? ["", "bad"];
     const [from, to] = detail.split(" -> ");
     const whose = detail.includes(own) && " (your key)";
     return [
       el("strong", { className }, verb, what, whose),
-      to ? facts({ From: from, To: to }) : small(code(detail)),
+      to ? facts({ From: from && spaced(from), To: spaced(to) }) : small(code(detail)),
     ];
   };
   return list(changes.map(change));
 }
 
-export function changesCard({ changes, seats }: Of<"proposal">, own: wire.PublicKey): Content {
+export function changesCard(
+  { changes, policy, seats }: Of<"proposal">,
+  own: wire.PublicKey,
+): Content {
   const seat = ([name, role, key]: readonly [string, string, string]) => [
     el("strong", {}, name, key === own && " (you)"),
     `, ${role}`,
@@ -78,6 +101,7 @@ export function changesCard({ changes, seats }: Of<"proposal">, own: wire.Public
   ];
   return [
     card("What it changes", changes.length > 0 ? changeList(changes, own) : para("No change.")),
+    policy.length > 0 && card("The policy", list([...policy])),
     folded(`Afterwards it has ${count(seats.length, "key")}`, list(seats.map(seat))),
   ];
 }

@@ -8,6 +8,8 @@ export interface Visit {
   pins: Geneses;
   /** It is verified against its pin. One that has none is refused. */
   committee: (name: string) => Promise<Committee>;
+  /** Asks the page's server for these policies, and says whether it had any of them. */
+  fetchPolicies: (hashes: readonly string[]) => Promise<boolean>;
   /** It aborts when the person leaves the view. */
   signal: AbortSignal;
   show: (...content: Content[]) => void;

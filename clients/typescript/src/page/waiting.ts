@@ -27,6 +27,10 @@ function alarmOf(item: Item): string | undefined {
   return lock?.recovery ? "The guardians would replace the members" : undefined;
 }
 
+/** A proposal stays in the inbox while its voter could veto it. It is shown again if its wait begins. */
+const isAnswered = (it: Item, own: wire.PublicKey) =>
+  it.subject === "proposal" && !alarmOf(it) && it.seen.votes.some((vote) => vote.key === own);
+
 const deadlineOf = (it: Item) =>
   (it.subject === "decision" ? it.request : it.seen.proposal.body).terms.deadline_ms;
 
@@ -139,7 +143,8 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
 
   function draw() {
     // The old list stays while a new one is on its way.
-    const all = [...new Map([...(lastWhole?.items ?? []), ...latest.items]).values()];
+    const told = new Map([...(lastWhole?.items ?? []), ...latest.items]);
+    const all = [...told.values()].filter((it) => !isAnswered(it, signer.publicKey));
     const [shown, { tooNew }] = [choose(all), lastWhole ?? latest];
     const strangers = [...(lastWhole ?? latest).strangers].sort().join(", ");
     const noneRead = strangers
