@@ -1,6 +1,6 @@
 // What one epoch changes. Every key that comes or goes is given whole: a name proves nothing.
 
-import { badge, div, muted } from "./dom.js";
+import { badge, code, div, muted } from "./dom.js";
 import { duration } from "./format.js";
 import { seatOf, seats, weightOf, wholeKey, whoseKey } from "./members.js";
 import { condition, ruleNamed } from "./rules.js";
@@ -75,6 +75,16 @@ function ruleChanges(before, after) {
     );
     return from !== to && change("warn", `rule ${name}`, detail);
   });
+}
+
+/** @type {(before: Config, after: Config) => Content} */
+function paymentChanges({ policy: from, stoppers: were = [] }, { policy: to, stoppers: are = [] }) {
+  const detail = div("swap", muted("from"), code(from ?? "none"), muted("to"), code(to ?? "none"));
+  return [
+    from !== to && (to ? change("warn", "new policy", detail) : change("bad", "ENDS the policy")),
+    are.filter((it) => !were.includes(it)).map((it) => change("good", `+ stopper ${it}`)),
+    were.filter((it) => !are.includes(it)).map((it) => change("bad", `− stopper ${it}`)),
+  ];
 }
 
 /** @type {(before: Config, after: Config) => Content} */
@@ -153,6 +163,7 @@ export function changes(before, after, others = null) {
     reportsAndPardons(before, after),
     compare("to sign", before.threshold || "by rule", after.threshold || "by rule"),
     ruleChanges(before, after),
+    paymentChanges(before, after),
     compare("to rotate", before.rotation_threshold, after.rotation_threshold),
     compare("to freeze", before.stop_threshold ?? "default", after.stop_threshold ?? "default"),
     lifeChange(before.max_life_ms, after.max_life_ms),

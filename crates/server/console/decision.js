@@ -88,8 +88,11 @@ function holdNotice({ tally: { clearance } }, held) {
 }
 
 /** @type {(view: DecisionView, held: Hold) => HTMLElement} */
-const verdict = (view, held) =>
-  held ? badge("bad", "approved, but HELD") : outcomeBadge(view.tally.outcome, "open");
+function verdict({ tally, votes, opener }, held) {
+  if (held) return badge("bad", "approved, but HELD");
+  const stop = votes.find((it) => it.choice === "withdraw" && it.voter !== opener);
+  return stop ? badge("bad", `stopped by ${stop.voter}`) : outcomeBadge(tally.outcome, "open");
+}
 
 /** @type {(view: DecisionView) => Content} */
 const referenceOf = ({ reference }) =>

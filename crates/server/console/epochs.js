@@ -76,6 +76,10 @@ export async function ruleTiles(committee, config) {
     ),
     config.stop_threshold !== undefined &&
       tile("To freeze", `${config.stop_threshold} of ${total}`, "Reports of a stolen key"),
+    config.policy !== undefined &&
+      tile("Policy", config.policy.slice(0, 12), "The hash of what the gate may pay"),
+    config.stoppers !== undefined &&
+      tile("Stoppers", config.stoppers.join(", "), "Each can stop any open decision"),
     safeguardTiles(config.safeguards, total),
     unknown.length > 0 && div("tile", muted("Other rules"), unknownFields(unknown)),
   ];

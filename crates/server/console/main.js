@@ -107,6 +107,7 @@ class Showing {
       );
       if (turn !== this.#turn) return;
       show();
+      linkToApproving();
       main.ariaBusy = null;
       this.#onFirstShown?.();
       this.#onFirstShown = null;
@@ -163,7 +164,7 @@ approving.addEventListener("input", () => {
 
 function linkToApproving() {
   const origin = /^https?:\/\/[^/?#]+/i.exec(approving.value)?.[0];
-  const href = `${origin ?? ""}/#${presentAddress().path}`;
+  const href = `${origin ?? ""}/#${showing?.page.foundPath?.() ?? presentAddress().path}`;
   Object.assign(part("footer a"), { hidden: !origin, href });
 }
 

@@ -64,6 +64,8 @@ interface Config {
   reported?: { key: string; by: string[] };
   pardon?: { epoch: number; keys: string[]; nonce?: string };
   rules?: Rule[];
+  policy?: string;
+  stoppers?: string[];
 }
 
 interface Reports {
@@ -294,6 +296,8 @@ interface Page {
   /** Reads all that the page shows. It is called again and again while the reader stays. */
   read: () => Promise<Content>;
   refreshMs?: () => number;
+  /** The path of what it has found, if its own address names that in another way. */
+  foundPath?: () => string | undefined;
   /** When the oldest part of what `read` gave was read, if it keeps any from before. */
   asOfMs?: () => number | undefined;
   /** Its events make the page be read again at once. */

@@ -6,7 +6,7 @@ import { visible } from "./payload.js";
 /** @typedef {[path: string, json: string]} Field */
 
 const CONFIG =
-  "members threshold rotation_threshold max_life_ms frozen safeguards revoked stop_threshold reported pardon rules";
+  "members threshold rotation_threshold max_life_ms frozen safeguards revoked stop_threshold reported pardon rules policy stoppers";
 /** An epoch's place in its chain. A live epoch has these beside its rules. */
 const PLACE = "network committee genesis number epoch parent hash generation generation_id config";
 const TERMS = "generation generation_id nonce submit_by_ms deadline_ms";

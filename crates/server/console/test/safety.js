@@ -648,3 +648,19 @@ void test("a token of five requests a second loads a busy page", async () => {
   assert.match(await textOf(slow.locator("main")), /The newest/);
   await slow.close();
 });
+
+void test("a stop is named, and what Find has found is what the page to approve on is given", async () => {
+  await found("stoppable", "--stopper", "erin");
+  await as("alice", "decision", "open", "stoppable", "pay", "--reference", "w-1");
+  await as("erin", "decision", "stop", "stoppable", "--reference", "w-1");
+  await visit("committees/stoppable");
+  assert.match(await textOf(main), /Stoppers erin/);
+  await page.getByLabel("Your page").fill("https://approve.example/");
+  assert.match(await find("w-1"), /stopped by erin/);
+  const href = (await page.locator("footer a").getAttribute("href")) ?? "";
+  assert.match(
+    href,
+    /^https:\/\/approve\.example\/#\/committees\/stoppable\/decisions\/[0-9a-f]{80}$/,
+  );
+  await page.getByLabel("Your page").clear();
+});
