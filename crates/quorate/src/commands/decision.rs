@@ -33,9 +33,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 #[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "a process has only one")]
 pub enum Command {
     /// Open a decision, to be judged by the epoch that is live when it opens
-    Open(Box<Open>),
+    Open(Open),
     /// Verify and show a decision, its payload and its votes
     Show(Target),
     /// Verify and show the latest decision that has a reference
@@ -128,7 +129,7 @@ pub struct Open {
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
     match command {
-        Command::Open(args) => open(session, *args).await,
+        Command::Open(args) => open(session, args).await,
         Command::Show(target) => print(session, &fetch(session, &target).await?).await,
         Command::Find { committee, reference } => {
             print(session, &session.find(committee, reference).await?).await
