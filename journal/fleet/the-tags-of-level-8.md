@@ -41,6 +41,10 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | A vote's effect | The weight 0 | A revoked key's approval that waits for the deadline. `v8::Added` lists those in `deferred` | The log's first entry of level 8 |
 | A witness's directory | A tail, written only if it is not empty | The newest hold of each committee, and the newest record of outcomes | |
 | Order | 13 in signed bytes | `Intent`, which no client can send (E33) | `AGREED_GIVE_UPS` |
+| The number that holds `frozen` in a config's signed bytes | Adds 256, and 512 | A policy's hash, and stoppers. We had reserved 128, which a pardon's nonce already had | `GOVERNED_PAYMENTS` |
+| An epoch in a ledger record, in place of `frozen` | 6 | The same as 5, then an optional hash and a list of names | `GOVERNED_PAYMENTS` |
+| A signature's envelope, and a signing tag | Part `04`, and `quorate/1/reasoned-vote` | A rejection's reason | `GOVERNED_PAYMENTS` |
+| `Config` in the proto | 12, 13 | `policy`, `stoppers`. A stop needs no bit in a record, since the record names who withdrew it | `GOVERNED_PAYMENTS` |
 | A watch's cursor | | A hash of the events up to it | `HASHED_CURSORS` |
 | A store | | Rolls for its long lists, and each archive file's list of committees | `STORE_SUMMARIES` |
 | The first entry of level 8 | | A full table of dates from level 6 gets a peak (M91) | |
@@ -60,14 +64,9 @@ These need no level, since they never pass between nodes or change a stored layo
 
 | For | Where | Number |
 |---|---|---|
-| A policy's hash | The number that holds `frozen` in a config's signed bytes | Adds 128, and `hash` after the rules |
-| Stoppers | The same | Adds 256, and `list(name)` after that |
-| Both | An epoch in a ledger record, in place of `frozen` | 6: the same as 5, then an optional hash and a list of names. One form serves both |
-| A rejection's reason | Signed bytes | A new tag, `quorate/1/reasoned-vote`, so that a plain vote's bytes stay as they are |
-| A stop | A decision's archived record | One bit that says that a stopper withdrew it, since a stop keeps the reference and the opener's withdrawal frees it. The outcome stays `withdrawn` |
 | Leading zones | Order | 14 in signed bytes. It makes a version of the roster |
 | The shelf | Order | 15 in signed bytes. It makes a version of the roster |
 | The shelf | A shard's command, and `v8::Added` | `Shelved`, and the list of packs. It needs no ledger record |
 | A dead witness's excuse | Ledger record | `Excuse`, as the next free tag |
 | A rotation that is witnessed before it is active | Ledger record, and `v8::Added` | `Seal`, as the next free tag, and the sealed epochs |
-| Requests of the gate and of `decision trace` | `Request` and `Reply` in the proto | 90 to 99 |
+| Requests of the gate | `Request` and `Reply` in the proto | 90 to 99 |
