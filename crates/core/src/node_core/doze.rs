@@ -50,7 +50,8 @@ impl Core {
     pub(super) fn dozing_under_a_late_leader(&mut self, node: NodeId) -> Vec<ShardId> {
         let now = self.host.clock();
         self.late_leader.take_if(|it| it.until < now);
-        if self.host.peers.lateness_ms(node) >= LATE_MS {
+        let stretch = self.host.patience.stretch(now);
+        if self.host.peers.lateness_ms(node) >= LATE_MS * u64::from(stretch) {
             let dozing = self.shards.iter().filter(|(_, it)| it.raft().is_dozing());
             let led = dozing.filter(|(_, it)| it.raft().leader() == Some(node));
             let shards = Vec::from_iter(led.map(|(id, _)| *id));
