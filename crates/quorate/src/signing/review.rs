@@ -57,7 +57,11 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
         }
         Act::Found => {
             facts.push(("network", epoch.network().to_string()));
-            (format!("FOUND {committee}"), format!("Epoch 1 would be:\n{}", describe::epoch(epoch)))
+            let policy = describe::policy(None, epoch.config(), &item.policies);
+            (
+                format!("FOUND {committee}"),
+                format!("Epoch 1 would be:\n{}{policy}", describe::epoch(epoch)),
+            )
         }
         Act::Open { terms, payload, reference, rule } => {
             facts.extend(rule.map(|name| match known {
@@ -69,7 +73,13 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
             }));
             facts.extend(reference.as_ref().map(describe::reference));
             facts.extend(times(terms));
-            (format!("OPEN a decision in {committee}"), describe::payload(payload))
+            // An open signs no epoch, so a file's own could name any policy, and any address "Acme".
+            let payment =
+                known.and_then(|it| item.policies.payment(it.config(), payload, *rule, None));
+            (
+                format!("OPEN a decision in {committee}"),
+                describe::payment(payment) + &describe::payload(payload),
+            )
         }
         Act::Propose { terms, next } => {
             facts.push(("new hash", next.hash().to_string()));
@@ -78,6 +88,7 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
             let also = if item.approve { " and APPROVE" } else { "" };
             let title = format!("PROPOSE{also} epoch {} of {committee}", next.number());
             let mut body = describe::rotation(epoch, next)
+                + &describe::policy(Some(epoch.config()), next.config(), &item.policies)
                 + &describe::wait(Succession::by_vote(epoch, next), None);
             if let Some(recovery) = epoch.config().recovery().filter(|_| item.may_be_recovery()) {
                 body += &format!(
@@ -110,8 +121,21 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
                 },
                 ("expires", moment(open.body.terms.deadline_ms)),
             ]);
-            let title = format!("{} a decision of {committee}", shout(choice));
-            (title, describe::payload(&open.body.payload) + &warnings)
+            facts.extend(item.reason.as_ref().map(|it| ("reason", describe::reason(it.as_str()))));
+            let is_stop = item.stop && *choice == Choice::Withdraw;
+            warnings += match choice {
+                Choice::Withdraw if is_stop && open.body.reference.is_some() => {
+                    "A stop is final. Unless the opener signs it, no decision can have this reference again.\n"
+                }
+                Choice::Withdraw => "",
+                _ => "Votes are final.\n",
+            };
+            let deed = if is_stop { "STOP".into() } else { shout(choice) };
+            let payment = describe::payment(item.policies.payment_of(epoch, &open.body));
+            (
+                format!("{deed} a decision of {committee}"),
+                payment + &describe::payload(&open.body.payload) + &warnings,
+            )
         }
         Act::VoteOnProposal { choice, proposal } => {
             let (next, proposer) = (&proposal.body.next, &proposal.body.proposer);
@@ -139,7 +163,12 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
             if *choice == Choice::Reject && succession.delay_ms().is_some() {
                 wait += "A rejection is not a veto. If others approve it, only vetoes stop it.\n";
             }
-            (title, describe::rotation(epoch, next) + &wait)
+            (
+                title,
+                describe::rotation(epoch, next)
+                    + &describe::policy(Some(epoch.config()), next.config(), &item.policies)
+                    + &wait,
+            )
         }
         Act::Order { order: given, deadline_ms, restore } => {
             facts.extend(restore.map(|id| ("restore", id.to_string())));

@@ -1,0 +1,247 @@
+//! Policies, stoppers and reasons, from the command line. No gate runs here, so its key votes by hand.
+
+use crate::desk::{Desk, ONE_NODE};
+use serde_json::json;
+
+const ALL: &str = "-k a.key -k b.key -k c.key -k bot.key -k risk.key -k gate.key";
+const ACME: &str = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
+/// A machine that has seen no document.
+const ELSEWHERE: &str = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=net/cluster.toml";
+const PAY: &str = "quorate decision open v0 --pay '20 ETH' --to Acme --rule large -k bot.key";
+
+fn policy(most: &str) -> String {
+    format!(
+        "chain = 1\nmax_fee = '0.005 ETH'\nlimits = [{{ amount = '500 ETH', per = '24h' }}]\n\
+         assets.ETH = {{ decimals = 18 }}\naddresses.Acme = '{ACME}'\ntiers.large = {{ up_to = ['{most}'] }}\n"
+    )
+}
+
+fn list(more: &str) -> String {
+    let person = |who| format!("people.{who} = '{who}.pub'\n");
+    let vault = |number| {
+        format!(
+            "[committees.v{number}]\npolicy = 'policy.toml'\nstoppers = ['risk', 'c']\n{more}\n\
+             members = ['a', 'b', 'c', {{ name = 'bot', weight = 0 }}, {{ name = 'risk', weight = 0, may_open = false }}, \
+             {{ name = 'gate', weight = 0, may_open = false }}]\nrules.large = '2 of a,b,c; 1 of gate'\nrotation_threshold = 2\n"
+        )
+    };
+    String::from_iter(["a", "b", "c", "bot", "risk", "gate"].map(person))
+        + &String::from_iter((0..2).map(vault))
+}
+
+/// Two vaults with one policy, founded by a plan.
+fn vaults(more: &str) -> Desk {
+    let desk = Desk::with_cluster(ONE_NODE, &["a", "b", "c", "bot", "risk", "gate"]);
+    desk.write("policy.toml", policy("40 ETH"));
+    desk.write("list.toml", list(more));
+    desk.exits(0, "quorate plan list.toml --out found.json", "It may pay Acme");
+    desk.ok(&format!("quorate sign found.json -y {ALL} && quorate submit found.json"));
+    desk
+}
+
+fn policy_of(desk: &Desk, vault: &str) -> serde_json::Value {
+    desk.json(&format!("quorate committee show {vault}"))["policy"].take()
+}
+
+#[test]
+fn a_plan_carries_its_policy_and_shows_the_difference_once() {
+    let desk = vaults("");
+    let before = policy_of(&desk, "v0");
+    desk.write("policy.toml", policy("90 ETH"));
+    desk.ok("quorate plan list.toml --out edit.json && rm policy.toml");
+    let review = desk.ok(&format!("{ELSEWHERE} quorate sign edit.json --review"));
+    for words in ["Was: The rule large pays up to 40 ETH", "Now: The rule large pays up to 90 ETH"]
+    {
+        assert_eq!(review.matches(words).count(), 1, "{review}");
+    }
+    assert!(!review.contains("It may pay Acme"), "{review}");
+
+    desk.write("altered.json", desk.read("edit.json").replace("90 ETH", "41 ETH"));
+    let (code, refusal) = desk.run("quorate sign altered.json -y -k a.key");
+    assert!(code != 0 && refusal.contains("that document is not here"), "{refusal}");
+    desk.ok("quorate sign edit.json -y -k a.key -k b.key && quorate submit edit.json");
+    assert!(before.is_string() && policy_of(&desk, "v0") != before);
+    assert_eq!(policy_of(&desk, "v0"), policy_of(&desk, "v1"));
+}
+
+#[test]
+fn nobody_backs_a_policy_without_its_document() {
+    let desk = vaults("");
+    let unknown = "7".repeat(64);
+    desk.exits(
+        2,
+        &format!("quorate rotation propose v0 --policy {unknown} -y -k a.key"),
+        "that document is not here",
+    );
+    desk.ok("mkdir documents");
+    desk.write("documents/next.toml", policy("90 ETH"));
+    let id = desk.id("quorate rotation propose v0 --policy documents/next.toml --approve -k a.key");
+    let approve = format!("{ELSEWHERE} quorate rotation approve v0 {id} -y -k b.key");
+    desk.exits(2, &approve, "pass --policies FOLDER");
+    desk.exits(
+        0,
+        &format!("{ELSEWHERE} quorate rotation reject v0 {id} -y -k c.key"),
+        "cannot be shown",
+    );
+    let review = desk.exits(0, &format!("{approve} --policies documents"), "is executed");
+    assert!(
+        review.contains("This is all of the new one") && review.contains("up to 90 ETH"),
+        "{review}"
+    );
+}
+
+#[test]
+fn a_revocation_and_a_recovery_need_no_document_and_keep_the_policy() {
+    let desk = vaults("");
+    let before = policy_of(&desk, "v0");
+    assert!(before.is_string());
+    desk.ok("rm -r policy.toml home/policies");
+    desk.ok("quorate key revoke bot.pub -y -k a.key -k b.key");
+    assert_eq!(desk.json("quorate committee show v0")["epoch"], 2);
+    assert_eq!(policy_of(&desk, "v0"), before);
+    // A file for a recovery lists the new members, and need not know of the policy.
+    let seat = |who| format!("[[members]]\nname = '{who}'\nkey = '{who}.pub'\n");
+    desk.write(
+        "new.toml",
+        "threshold = 2\n".to_owned() + &String::from_iter(["a", "b", "c"].map(seat)),
+    );
+    desk.exits(
+        0,
+        "quorate rotation propose v1 --file new.toml --approve -y -k a.key -k b.key",
+        "is executed",
+    );
+    assert_eq!(policy_of(&desk, "v1"), before);
+    desk.exits(
+        0,
+        "quorate rotation propose v1 --policy none -y -k a.key",
+        "a gate then pays nothing",
+    );
+}
+
+#[test]
+fn an_edit_is_not_proposed_while_a_revocation_waits() {
+    let desk = vaults("rotation_delay = '1d'");
+    desk.run("quorate rotation propose v0 --revoke bot.pub --approve -y -k a.key -k b.key");
+    desk.write("next.toml", policy("90 ETH"));
+    desk.exits(
+        2,
+        "quorate rotation propose v0 --policy next.toml -y -k a.key",
+        "waits to revoke a key",
+    );
+    desk.ok("quorate rotation propose v1 --policy next.toml -y -k a.key");
+}
+
+#[test]
+fn a_transfer_is_shown_in_words_wherever_it_is_signed() {
+    let desk = vaults("");
+    desk.exits(0, &format!("{PAY} --reference w-1 -y"), "Pays 20 ETH to Acme.");
+    let id = desk.id("quorate decision find v0 w-1");
+    desk.exits(0, "quorate inbox -k a.key", "20 ETH to Acme");
+    desk.exits(0, &format!("quorate decision approve v0 {id} -y -k a.key"), "Pays 20 ETH to Acme.");
+    desk.ok(&format!("quorate decision approve v0 {id} --out vote.json"));
+    let review = desk.exits(
+        0,
+        &format!("{ELSEWHERE} quorate sign vote.json --review"),
+        "Pays 20 ETH to Acme.",
+    );
+    assert!(review.contains("Votes are final."), "{review}");
+    desk.exits(
+        0,
+        &format!("{ELSEWHERE} quorate decision show v0 {id}"),
+        &format!("Pays 20 ETH to {ACME}."),
+    );
+
+    // A file's own document names nothing unless the epoch has its hash.
+    desk.write("altered.json", desk.read("vote.json").replace("Acme", "Mum"));
+    let review = desk.ok(&format!("{ELSEWHERE} quorate sign altered.json --review"));
+    assert!(review.contains("the address has no name") && !review.contains("Mum"), "{review}");
+
+    let large = desk.id(&PAY.replace("20 ETH", "41 ETH"));
+    desk.exits(
+        0,
+        &format!("quorate decision show v0 {large}"),
+        "WARNING: the gate will not pay it",
+    );
+    desk.exits(2, &format!("{} -y", PAY.replace("Acme", "Nobody")), "no address named Nobody");
+    let twice =
+        format!(r#"'{{"type":"transfer/1","amount":"1 ETH","amount":"9 ETH","to":"{ACME}"}}'"#);
+    desk.exits(
+        2,
+        &format!("quorate decision open v0 {twice} --rule large -y -k bot.key"),
+        "the transfer is malformed",
+    );
+}
+
+#[test]
+fn a_retry_does_not_reopen_a_stopped_payment() {
+    let desk = vaults("");
+    let id = desk.id(&format!("{PAY} --reference w-1"));
+    desk.ok(&format!("quorate decision approve v0 {id} -y -k a.key -k c.key"));
+    desk.exits(2, "quorate decision stop v0 --reference w-1 -y -k a.key", "its stoppers: risk, c");
+    desk.exits(3, &format!("quorate decision withdraw v0 {id} -y -k c.key"), "");
+    desk.exits(0, "quorate decision stop v0 --reference w-1 -y -k c.key", "is withdrawn");
+    desk.exits(8, &format!("{PAY} --reference w-1 -y"), "c stopped it");
+    desk.exits(3, &format!("{} --reference w-1 -y", PAY.replace("20 ETH", "2 ETH")), "reference");
+    desk.exits(3, &format!("quorate decision approve v0 {id} -y -k gate.key"), "withdrawn");
+    desk.exits(0, "quorate decision list v0 --all", "stopped");
+    assert_eq!(desk.json("quorate decision find v0 w-1")["stopped_by"], "c");
+
+    let second = desk.id(&format!("{PAY} --reference w-2"));
+    desk.ok(&format!("quorate decision stop v0 {second} --out stop.json"));
+    desk.exits(0, "quorate sign stop.json -y -k risk.key", "STOP a decision of v0");
+    desk.exits(0, "quorate submit stop.json", "is withdrawn");
+    desk.ok("quorate audit export v0 --out audit.jsonl && quorate verify audit.jsonl");
+
+    let paid = desk.id(&format!("{PAY} --reference w-3"));
+    desk.ok(&format!("quorate decision approve v0 {paid} -y -k a.key -k b.key -k gate.key"));
+    desk.exits(3, "quorate decision stop v0 --reference w-3 -y -k risk.key", "it is NOT stopped");
+}
+
+#[test]
+fn a_signers_program_says_why_it_rejects() {
+    let desk = vaults("");
+    desk.write("serve", "while read -r line; do echo \"$(echo $line | grep -o '[0-9a-f]\\{80\\}' | head -1) reject $1\"; done");
+    let long = "x".repeat(280);
+    let programs = [
+        ("-- echo reject over the limit".into(), "over the limit"),
+        (format!("--long-lived -- sh serve {long}"), &long),
+    ];
+    for (nth, (program, reason)) in programs.into_iter().enumerate() {
+        desk.id(&format!("{PAY} --reference w-{nth}"));
+        desk.ok(&format!("quorate signer -k gate.key --once {program}"));
+        let decision = desk.json(&format!("quorate decision find v0 w-{nth}"));
+        assert_eq!(
+            (&decision["outcome"], &decision["reasons"]["gate"]),
+            (&json!("rejected"), &json!(reason))
+        );
+    }
+}
+
+#[test]
+fn a_trace_gives_each_step_with_its_reason() {
+    let desk = vaults("");
+    let id = desk.id(&format!("{PAY} --reference w-1"));
+    let reject = format!("quorate decision reject v0 {id}");
+    desk.exits(2, &format!("{reject} --reason {} -y -k b.key", "x".repeat(281)), "280");
+    desk.ok(&format!("{reject} --reason 'new address\u{202e}' --out no.json"));
+    desk.exits(0, "quorate sign no.json -y -k b.key", r#""new address\u{202e}""#);
+    desk.write("altered.json", desk.read("no.json").replace("new address", "all is well"));
+    desk.exits(7, "quorate submit altered.json", "altered");
+    desk.ok(&format!("quorate submit no.json && quorate decision approve v0 {id} -y -k a.key"));
+    desk.exits(0, &format!("quorate decision show v0 {id}"), r#"b: "new address\u{202e}""#);
+    desk.exits(0, "quorate decision trace v0 w-1", "waits for 1 more of c; and for 1 more of gate");
+
+    desk.ok("quorate decision stop v0 --reference w-1 -y -k risk.key");
+    let trace = desk.json("quorate decision trace v0 w-1");
+    let steps = trace["steps"].as_array().unwrap();
+    let told = Vec::from_iter(steps.iter().map(|it| json!([it["by"], it["deed"], it["reason"]])));
+    let expected = json!([
+        ["bot", "opened", null],
+        ["b", "rejected", "new address\u{202e}"],
+        ["a", "approved", null],
+        ["risk", "stopped", null]
+    ]);
+    assert_eq!(json!(told), expected);
+    assert!(steps.iter().all(|it| it["at_ms"].is_u64()));
+    assert_eq!(trace["payment"]["words"], "20 ETH to Acme");
+}
