@@ -133,13 +133,13 @@ fn all_hashed(mut credentials: Credentials) -> Credentials {
 
 /// Settings under which a node beside `sibling` reads the same files as it does, and so follows each change.
 pub fn shared_with(sibling: Config) -> Result<Config> {
-    let Config { token_file, credentials_file, .. } = sibling;
-    for path in token_file.iter().chain(&credentials_file) {
+    let Config { token_file, credentials_file, shelf_file, .. } = sibling;
+    for path in token_file.iter().chain(&credentials_file).chain(&shelf_file) {
         ensure!(
             path.is_absolute() || path.starts_with(".."),
             "a new node cannot share {}, which lies in another node's directory; move it out",
             path.display()
         );
     }
-    Ok(Config { token_file, credentials_file, ..Config::default() })
+    Ok(Config { token_file, credentials_file, shelf_file, ..Config::default() })
 }

@@ -109,6 +109,9 @@ enum Command {
         /// A TOML file that lists machines to restore to [default: this one]
         #[arg(long, value_name = "FILE")]
         fleet: Option<PathBuf>,
+        /// The file with the key and the stores of the fleet's shelf, as each node will find it
+        #[arg(long, value_name = "FILE")]
+        shelf: Option<PathBuf>,
         /// Close proving now, if the fleet committee cannot; the old fleet must be off for good, and
         /// every later chain be given to --chain
         // It serves without an order. It is off because no later epoch, and so no lost revocation, can be
@@ -256,13 +259,14 @@ pub fn run(args: Args) -> Result<()> {
                 None => format!("New nodes {ids:?} have started. To let them in, order: {order}"),
             }
         }
-        Command::Restore { from, at: At { dir }, chain, after, fleet, close_proving } => {
+        Command::Restore { from, at: At { dir }, chain, after, fleet, shelf, close_proving } => {
             let restored = crate::backup::restore(
                 &from,
                 &dir,
                 &chain,
                 &after,
                 fleet.as_deref(),
+                shelf.as_deref(),
                 close_proving,
             )?;
             let local = || format!("Start it with: quorate cluster up --dir {}", dir.display());

@@ -39,7 +39,8 @@ mod source;
 
 pub use authority::authority_faults;
 pub use backup::{
-    BackupSummary, Suspects, check_fleet_is_off, read_chains, take_backup, verify_backup,
+    BackupSummary, ShelfSummary, Suspects, check_fleet_is_off, prune_shelf, read_chains,
+    take_backup, verify_backup, verify_shelf,
 };
 pub use command::{Args, Numbers, numbers, run};
 pub use founding::LocalOptions;

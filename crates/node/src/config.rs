@@ -61,6 +61,8 @@ pub struct Config {
     pub token_file: Option<PathBuf>,
     /// A TOML file of named credentials, with their scopes and quotas.
     pub credentials_file: Option<PathBuf>,
+    /// A TOML file with the key and the stores of the fleet's shelf, if it has one.
+    pub shelf_file: Option<PathBuf>,
     /// A table with the PEM files `certificate` and `key`. It is needed off loopback.
     pub tls: Option<Tls>,
     /// A table of ceilings on what clients may hold open.
@@ -152,6 +154,7 @@ impl Config {
             peers_file,
             token_file,
             credentials_file,
+            shelf_file,
             tls,
             ..
         } = self;
@@ -162,7 +165,8 @@ impl Config {
                 .chain(stand_ins)
                 .chain(peers_file)
                 .chain(token_file)
-                .chain(credentials_file),
+                .chain(credentials_file)
+                .chain(shelf_file),
         );
         paths.extend(tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
         paths

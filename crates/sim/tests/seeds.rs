@@ -1,6 +1,8 @@
 //! A quick, fixed share of the seeds. The `seeds` example runs any number.
 
-use quorate_sim::{Theme, kinds_of_fault, simulate, simulate_all, theme_of};
+use quorate_sim::{
+    FIRST_SEED_WITH_A_SHELF, Theme, kinds_of_fault, simulate, simulate_all, theme_of,
+};
 
 /// What these seeds must meet, or the checker has had nothing to judge.
 const EXPECTED: &[(&str, &str)] = &[
@@ -57,6 +59,15 @@ fn three_hundred_seeds_pass_and_meet_everything() {
         EXPECTED.iter().flat_map(|(kind, names)| names.split(' ').map(|it| (*kind, it.into())));
     for (kind, name) in listed.chain(kinds_of_fault()) {
         assert!(total.get(kind, &name) > 0, "{name} is not among the {kind}:\n{total}");
+    }
+}
+
+#[test]
+fn sixty_seeds_with_a_shelf_pass_and_meet_everything() {
+    let (total, failed) = simulate_all((FIRST_SEED_WITH_A_SHELF..).take(60), 3);
+    assert_eq!(failed, [0; 0], "these seeds failed");
+    for name in "Down Emptied Altered Swapped DropsPuts packs mended fetches".split(' ') {
+        assert!(total.get("shelf", name) > 0, "{name} is not among the shelf's counts:\n{total}");
     }
 }
 

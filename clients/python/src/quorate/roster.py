@@ -52,12 +52,25 @@ class SetLimits(Signable, frozen=True):
     limits: CharterLimits
 
 
+class ShelfTerms(Signable, frozen=True):
+    stores: tuple[str, ...]
+    key_hash: Hash
+    window_ms: int
+    has_one_store: bool
+
+
+class SetShelf(Signable, frozen=True):
+    from_version: int
+    shelf: ShelfTerms
+
+
 class Order(Signable, frozen=True, omit_defaults=True):
     """An order that makes a version of the roster. Exactly one field is set."""
 
     change_roster: ChangeRoster | None = None
     set_retention: SetRetention | None = None
     set_limits: SetLimits | None = None
+    set_shelf: SetShelf | None = None
 
 
 class SignedOrder(Signable, frozen=True, omit_defaults=True):

@@ -5,7 +5,9 @@ use crate::pb;
 use quorate_crypto::Hash;
 use quorate_protocol::attestation::{Attestation, AttestedCommittee};
 use quorate_protocol::dating::{DateOffset, Dating};
-use quorate_protocol::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
+use quorate_protocol::fleet::{
+    Charter, Node, Order, RosterHistory, RosterReceipt, ShelfTerms, SignedOrder,
+};
 use quorate_protocol::listing::{ListedDecision, ListedPage, Listing, ListingScope};
 use quorate_protocol::proof::{Certificate, Chain, TimeReceipt};
 use quorate_protocol::reply::*;
@@ -193,6 +195,7 @@ structs! {
     Events { events, alarms, cursor, time_ms, scope, bookmark }
     Located { gap, from_ms, generations, shared_ms }
     Committees { epochs, next, unreachable }
+    ShelfTerms { stores, key_hash, window_ms, has_one_store }
     Limits {
         max_life_ms, open_per_member, proposals_per_member, decisions_per_shard, foundings_per_min,
         rotations_per_min
@@ -282,6 +285,7 @@ oneofs! {
         Rebuild { shard, lineage, replicas }
         SetRetention { from_version, retention_ms }
         SetLimits { from_version, limits }
+        SetShelf { from_version, shelf }
         CloseProving {}
         Resume { shard, lineage, replicas, log }
         Revive { nodes, replaces }

@@ -13,6 +13,7 @@ mod folder;
 mod manifest;
 mod rereading;
 mod restore;
+mod shelf;
 mod take;
 
 use anyhow::{Context, Result};
@@ -30,6 +31,7 @@ use std::sync::Mutex;
 pub use chains::read_chains;
 pub use quorate_node::{Suspects, check_fleet_is_off};
 pub(crate) use restore::restore;
+pub use shelf::{ShelfSummary, prune_shelf, verify_shelf};
 pub use take::take_backup;
 
 /// What a command says of a backup.

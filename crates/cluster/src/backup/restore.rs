@@ -43,6 +43,7 @@ pub fn restore(
     chains: &[PathBuf],
     after: &[PathBuf],
     fleet: Option<&Path>,
+    shelf: Option<&Path>,
     close_proving: bool,
 ) -> Result<String> {
     let is_vacant = fs::read_dir(out).map_or(!out.exists(), |mut it| it.next().is_none());
@@ -61,6 +62,10 @@ pub fn restore(
     let first = manifest.roster.charter.roster();
     let roster = manifest.roster.orders.iter().try_fold(first, |it, next| it.apply(&next.order))?;
     ensure!(stored.version() == roster.version(), "its shards have another roster");
+    ensure!(
+        shelf.is_some() || roster.shelf().is_none(),
+        "the backup's old payloads and certificates are on a shelf; give its file with --shelf"
+    );
     let successors = learn_of_successors(&mut manifest, after)?;
     let trust = Trust {
         nodes: [&manifest.trust.nodes[..], &successors].concat(),
@@ -72,6 +77,12 @@ pub fn restore(
     fs::create_dir_all(&parent)?;
     let (_draft_lock, draft) = draft_beside(out, &parent)?;
     let homes = write_nodes(&manifest, &roster, &successors, draft.path(), fleet, close_proving)?;
+    if let Some(shelf) = shelf.map(std::path::absolute).transpose()? {
+        for path in homes.iter().map(|(id, home)| node_dir(home, *id).join(NODE_CONFIG)) {
+            let config = Config { shelf_file: Some(shelf.clone()), ..read_toml(&path)? };
+            files::write(&path, &toml::to_string(&config)?)?;
+        }
+    }
     let data = |id: &NodeId| node_dir(&homes[id], *id).join(NODE_DATA);
 
     // Each source first gets its own files back. That is one replica of every shard.

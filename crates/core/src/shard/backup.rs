@@ -175,7 +175,8 @@ impl BackedUp {
     pub fn lack_of(&self, earlier: &Extent, store: &Store) -> Result<Option<&'static str>, Stop> {
         let Extent { cut, first_index, is_whole, last_loss_ms, .. } = self.extent;
         let state = self.replay.reached().0;
-        let has_aged = is_whole && state.forgotten_before() > 0;
+        let is_shelved = state.shelving().list.last() + 1 >= first_index;
+        let has_aged = is_whole && (state.forgotten_before() > 0 || is_shelved);
         // The end of an old loss moves too, as its gap is merged with those of later restarts.
         let has_lost_more = last_loss_ms != earlier.last_loss_ms
             && !earlier.generation.is_some_and(|it| state.has_lost_nothing_since(it));
@@ -191,6 +192,16 @@ impl BackedUp {
         } else {
             return Ok(None);
         }))
+    }
+
+    /// Whether it comes from a restored fleet that was still on hold.
+    pub fn awaits_closing(&self) -> bool {
+        self.replay.reached().0.awaits_closing()
+    }
+
+    /// What the shard had on the shelf.
+    pub fn shelving(&self) -> &quorate_shard::state::Shelving {
+        self.replay.reached().0.shelving()
     }
 
     /// The end of the shard's ledger at the cut.

@@ -45,6 +45,9 @@ pub mod since {
     /// An epoch may have a policy's hash and stoppers, and a rejection a reason.
     pub const GOVERNED_PAYMENTS: Level = 8;
 
+    /// The fleet committee may order that old log entries move to a shelf.
+    pub const SHELF: Level = 8;
+
     /// Stores keep their long lists in rolls, and archive files list their committees.
     pub const STORE_SUMMARIES: Level = 8;
 }

@@ -9,6 +9,7 @@ mod order;
 mod plan;
 mod rebuild;
 mod roster;
+mod shelf;
 mod spread;
 mod zones;
 
@@ -19,6 +20,8 @@ pub use level::{LEVEL, Level, OLDEST_LEVEL, TRIAL_LEVEL, since};
 pub use news::RosterNews;
 pub use order::{Order, SignedOrder};
 pub(crate) use plan::{Derived, Plan};
+pub(crate) use roster::Ordered;
 pub use roster::{FleetError, MAX_NODES, Node, Roster};
+pub use shelf::ShelfTerms;
 pub use spread::{Domain, half_or_more, outlive_any_machine};
 pub use zones::{LEAST_ZONES, fatal_zones, has_enough_zones};

@@ -1,7 +1,7 @@
 //! What the fleet committee can tell the fleet.
 
 use super::roster::{check_limits, check_retention};
-use super::{FleetError, MAX_NODES, Node};
+use super::{FleetError, MAX_NODES, Node, ShelfTerms};
 use crate::canonical::Canonical;
 use crate::ledger::Placement;
 use crate::{Endorsement, Epoch, Limits, Millis, NodeId, Refusal, ShardId};
@@ -58,6 +58,8 @@ pub enum Order {
         revived: Vec<Node>,
         keys: Vec<PublicKey>,
     },
+    /// Makes the next version of the roster, with the same nodes and this shelf. It needs level 8.
+    SetShelf { from_version: u64, shelf: ShelfTerms },
 }
 
 impl Order {
@@ -71,6 +73,7 @@ impl Order {
         match *self {
             Self::ChangeRoster { from_version, .. }
             | Self::SetRetention { from_version, .. }
+            | Self::SetShelf { from_version, .. }
             | Self::SetLimits { from_version, .. } => Some(from_version),
             Self::WriteOff { .. }
             | Self::WriteOffByKey { .. }
@@ -151,6 +154,7 @@ impl Order {
             Self::Intent { .. } => return Err(FleetError::NoOrder),
             Self::SetRetention { retention_ms, .. } => return check_retention(*retention_ms),
             Self::SetLimits { limits, .. } => return check_limits(limits),
+            Self::SetShelf { shelf, .. } => return shelf.check(),
             Self::CloseProving {} | Self::AllowFatalZone { .. } | Self::RaiseLevel { .. } => {
                 return Ok(());
             }
@@ -198,6 +202,9 @@ impl Order {
             Self::RaiseLevel { level } => to.number(11u8).number(*level),
             Self::WriteOffByKey { nodes, keys } => {
                 to.number(12u8).list(nodes, id).list(keys, |to, key| to.key(key))
+            }
+            Self::SetShelf { from_version, shelf } => {
+                shelf.write(to.number(15u8).number(*from_version))
             }
             Self::Intent { turn, round, written_off, revived, keys } => to
                 .number(13u8)

@@ -54,5 +54,36 @@ struct Roster {
     plan: fleet::Plan,
     retention_ms: Option<u64>,
     #[serde(with = "V2")]
-    limits: Option<crate::Limits>,
+    ordered: fleet::Ordered,
+}
+
+/// The first two cases have the bytes of the optional limits that stood here before level 8.
+#[derive(Serialize, Deserialize)]
+enum Ordered {
+    Nothing,
+    Limits(#[serde(with = "V2")] crate::Limits),
+    Shelf(
+        #[serde(with = "V2")] Option<crate::Limits>,
+        #[serde(with = "V2")] Box<fleet::ShelfTerms>,
+    ),
+}
+
+impl super::Write<2> for fleet::Ordered {
+    fn write<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self.shelf.clone() {
+            Some(shelf) => Ordered::Shelf(self.limits, shelf),
+            None => self.limits.map_or(Ordered::Nothing, Ordered::Limits),
+        }
+        .serialize(to)
+    }
+}
+
+impl super::Read<2> for fleet::Ordered {
+    fn read<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Ok(match Ordered::deserialize(from)? {
+            Ordered::Nothing => Self::default(),
+            Ordered::Limits(limits) => Self { limits: Some(limits), shelf: None },
+            Ordered::Shelf(limits, shelf) => Self { limits, shelf: Some(shelf) },
+        })
+    }
 }

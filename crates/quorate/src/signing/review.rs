@@ -226,6 +226,12 @@ pub fn order(order: &Order) -> String {
         Order::RaiseLevel { level } => format!("finish the upgrade to level {level}"),
         Order::CloseProving {} => "close proving".into(),
         Order::Intent { .. } => "agree on another order".into(),
+        Order::SetShelf { from_version, shelf } => {
+            let window = describe::life(shelf.window_ms);
+            format!(
+                "move log entries to the shelf after {window}, from roster version {from_version}"
+            )
+        }
         Order::SetLimits { from_version, .. } => {
             format!("set the limits, from roster version {from_version}")
         }
@@ -267,6 +273,16 @@ fn consequences(order: &Order) -> String {
             "Every node deletes what is older, with its signatures, for good.".into()
         }
         Order::SetLimits { limits, .. } => table(limits.named().into_iter().map(|(name, it)| [name.into(), it.to_string()])),
+        Order::SetShelf { shelf, .. } => {
+            let stores = shelf.stores.iter().map(|name| ["store".into(), name.to_string()]);
+            let risk = match shelf.has_one_store {
+                true => "WARNING: there is only one store. Whoever loses or empties it takes them for good.",
+                false => "They are lost if both stores are.",
+            };
+            table(stores.chain([["key".into(), shelf.key_hash.to_string()]]))
+                + "This is final. Old payloads and certificates will need the shelf and its key. "
+                + risk
+        }
         Order::RaiseLevel { .. } => "This is final. No node can run the earlier release again.".into(),
         Order::CloseProving {} => "This is final. An epoch that the restore lost, and that nobody has proved, stays lost.".into(),
         Order::Intent { .. } => "No node takes this from a client.".into(),

@@ -118,6 +118,8 @@ impl InternalCommands {
         }
         commands
             .extend(self.receipt(cx, shard).map(|it| Command::RosterReceipt(it.clone().into())));
+        let shelved = shard.shelved.clone().filter(|(term, _)| *term == shard.raft.term());
+        commands.extend(shelved.map(|(_, it)| Command::Shelved(it)));
         commands.extend(self.step_of_age(cx, shard, gate));
         let longest_ms = shard.state.next_step_ms().filter(|_| !cx.fails_readers);
         let lengths_ms = longest_ms.map(|longest_ms| MIN_LOCK_STEP_MS..=longest_ms);
@@ -142,7 +144,7 @@ impl InternalCommands {
         index: Index,
         has_mark: bool,
     ) {
-        self.logged_at = index;
+        (self.logged_at, shard.shelved) = (index, None);
         self.searcher.logged();
         self.record_outcomes_at.take_if(|at| *at <= cx.clock());
         self.vouched = self.receipt(cx, shard).map_or(self.vouched, |it| it.version);
@@ -235,19 +237,21 @@ impl InternalCommands {
         shard: &mut Replicated,
         gate: &Gate,
     ) -> Option<Command> {
-        let Some(retention_ms) = cx.roster.retention_ms().filter(|_| shard.is_whole) else {
+        let Some(life_ms) = cx.roster.local_life_ms().filter(|_| shard.is_whole) else {
             self.age_clock.stop(cx);
             self.lived = None;
             return None;
         };
         if self.lived.is_none() {
-            let longest_ms = MAX_AGE_STEP_MS.min(retention_ms / PARTS_OF_RETENTION);
+            let longest_ms = MAX_AGE_STEP_MS.min(life_ms / PARTS_OF_RETENTION);
             let lengths_ms = Some(MIN_AGE_STEP_MS.min(longest_ms)..=longest_ms);
             let probe = Probe { ledger: fleet_shard(cx), takes_round: false };
             let lived_ms = self.age_clock.advance(cx, shard, gate, probe, lengths_ms);
             self.lived = lived_ms.map(|it| (it, cx.clock()));
         }
         let (lived_ms, since) = self.lived?;
+        // A shelf's window goes by the age too, also where nothing is ever dropped.
+        let retention_ms = cx.roster.retention_ms().unwrap_or(Millis::MAX);
         cx.has_read_since(fleet_shard(cx), since).then_some(Command::Age { lived_ms, retention_ms })
     }
 

@@ -4,9 +4,9 @@ use super::turns::Turns;
 use crate::replicated::Replicated;
 use crate::state::{ArchiveReader, Gated, Lookup};
 use crate::{Effect, Output, Pending};
-use quorate_consensus::Term;
+use quorate_consensus::{Index, Term};
 use quorate_protocol::ledger::{Ballot, Head};
-use quorate_protocol::{Answer, Name, Unknown};
+use quorate_protocol::{Answer, Failure, Name, Unknown};
 
 /// What any read of the disk costs, in the units of [`crate::state::ShardState::cost`].
 const LEAST_COST: usize = 16 << 10;
@@ -36,6 +36,8 @@ pub struct ReadDone {
     gated: Option<Gated>,
     basis: Option<Basis>,
     left_at: u64,
+    /// An entry on the shelf, for lack of which it has no answer.
+    pub(super) awaits: Option<Index>,
 }
 
 /// A lookup's answer stands only if this has not changed meanwhile. Under another ballot, a ledger
@@ -87,11 +89,23 @@ impl Read {
     /// Blocks on the disk.
     pub fn run(self, archive: &impl ArchiveReader) -> ReadDone {
         let Self { pending, lookup, basis, left_at, .. } = self;
-        ReadDone { gated: lookup.run(&pending.request, archive), pending, basis, left_at }
+        ReadDone {
+            gated: lookup.run(&pending.request, archive),
+            pending,
+            basis,
+            left_at,
+            awaits: None,
+        }
     }
 }
 
 impl ReadDone {
+    /// Notes that the lookup lacked an entry that is on the shelf. If it has no answer, a leader then asks for that.
+    pub fn note_miss(&mut self, index: Index) {
+        let is_busy = |it: &mut Gated| matches!(it.answer, Err(Failure::Unknown(Unknown::Busy)));
+        self.awaits = self.gated.take_if(is_busy).map(|_| index);
+    }
+
     pub(crate) fn is_of_follower(&self) -> bool {
         self.basis.is_none()
     }
@@ -179,7 +193,7 @@ impl Reads {
 
     /// Gives the request, with its answer if that still stands.
     pub fn finish(&mut self, done: ReadDone, now: Basis) -> (Pending, Option<Gated>) {
-        let ReadDone { pending, gated, basis, left_at } = done;
+        let ReadDone { pending, gated, basis, left_at, .. } = done;
         self.last_took_ms = self.now.saturating_sub(left_at);
         self.room = match self.last_took_ms > PROMPT_MS {
             true => self.room / 2,

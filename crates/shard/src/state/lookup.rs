@@ -105,7 +105,7 @@ pub trait ArchiveReader {
     }
     /// The data of a log entry.
     fn entry(&self, index: LogIndex) -> Result<Bytes, Failure>;
-    /// Whether the log still has its first entry.
+    /// Whether the log still has its first entry, or has lost nothing but to the shelf.
     fn is_whole(&self) -> bool;
     /// Whether it has all that release 0.1.0 archived. There, each node dropped history by itself.
     fn has_all_inherited(&self) -> Result<bool, Failure> {

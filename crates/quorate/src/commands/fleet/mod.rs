@@ -7,6 +7,7 @@ mod health;
 mod limits;
 
 mod retention;
+mod shelf;
 mod trust;
 mod upgrade;
 
@@ -84,6 +85,9 @@ pub enum Command {
     },
     /// Show how long ended decisions are kept, or order a change
     Retention(retention::Args),
+    /// Move old log entries to object stores, and look after those
+    #[command(subcommand)]
+    Shelf(shelf::Command),
     /// Show what a member, a committee and a shard may use, or order a change
     Limits(limits::Args),
     /// Declare nodes and their disks gone for good, so that shards stop waiting for them
@@ -143,13 +147,15 @@ pub struct HowChanged {
 }
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
-    // Verifying a backup needs no cluster file.
-    if let Command::Backup(args) = command {
-        return backup::run(session, args);
+    // Verifying a backup or a shelf needs no cluster file.
+    match command {
+        Command::Backup(args) => return backup::run(session, args),
+        Command::Shelf(command) => return shelf::run(session, command).await,
+        _ => {}
     }
     let (client, fleet) = (session.client()?, session.fleet());
     match command {
-        Command::Backup(_) => unreachable!("it has been run"),
+        Command::Backup(_) | Command::Shelf(_) => unreachable!("it has been run"),
         Command::Status(args) => health::run(session, args).await,
         Command::CanStop(args) => can_stop::run(session, args).await,
         Command::Retention(args) => retention::run(session, args).await,

@@ -86,4 +86,5 @@ enum Command {
     RecordHolds,
     RecordOutcomes,
     Searched(Box<state::Finding>),
+    Shelved(Box<state::Shelved>),
 }

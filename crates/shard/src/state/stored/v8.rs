@@ -15,6 +15,7 @@ pub(in crate::state) struct Added {
     pub event_hashes: crate::state::events::EventHashes,
     pub deferred: crate::state::decision::deferred::Deferred,
     pub unsearched: crate::state::reports::Unsearched,
+    pub shelving: crate::state::Shelving,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {

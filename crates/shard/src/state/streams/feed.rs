@@ -359,7 +359,7 @@ impl Page {
         if self.hole_end.is_some_and(|end| reply.bookmark.number < end) {
             reply.gap = Some(GapCause::Loss);
         }
-        let (mut collected, mut bytes) = (Vec::new(), 0);
+        let (mut collected, mut bytes) = (Vec::<(&Chosen, _, _)>::new(), 0);
         for each in chosen {
             let (mut tally, mut found) = (each.tally(true, &self.revoking), None);
             if (self.gives_clearances || self.proofs) && each.needs_signers() {
@@ -380,6 +380,11 @@ impl Page {
                     archive,
                 ) {
                     Err(Failure::Refused(Refusal::PastRetention | Refusal::Interrupted)) => None,
+                    // The rest may be on the shelf, and a page that waited for all of it might never end.
+                    Err(Failure::Unknown(_)) if let Some((last, tally, _)) = collected.last() => {
+                        reply.bookmark = reply.bookmark.after(&Chosen::ending(last, *tally));
+                        break;
+                    }
                     signed => Some((signed?, captured)),
                 };
             }

@@ -1,0 +1,211 @@
+//! Moves a shard's old entries to the [shelf](quorate_shelf), and drops them from this node's disk.
+//!
+//! 1. The leader has a follower pack some applied entries, and put the pack in every store (`round`).
+//! 2. The leader and further voters, a majority in all, each make that pack from their own logs, and find the
+//!    same bytes in every store (`work`). The leader then logs [`Shelved`](quorate_shard::state::Shelved).
+//! 3. A replica drops those entries once a checkpoint on its own disk lists the pack, and the window has passed.
+//!    So no crash or rollback leaves a disk that lacks entries and does not know where they are.
+//! 4. A request that needs such an entry waits here for it, and is then run again (`reads`).
+//! 5. The leader keeps reading the packs, and mends a bad copy (`scrub`).
+//!
+//! Only jobs on the shelf's own lanes ever wait for a store. Nothing else in the node waits for those.
+
+mod reads;
+mod round;
+mod scrub;
+mod work;
+
+pub(crate) use reads::tick as tend_shelf_readers;
+pub(super) use reads::{View, await_entry};
+pub(crate) use round::ShelfMessage;
+pub(crate) use work::{ShelfDone, ShelfJob};
+
+use super::{Shard, Shards};
+use crate::Stop;
+use crate::host::Host;
+use crate::stop::unless_damaged;
+use quorate_consensus::Index;
+use quorate_protocol::{
+    Request,
+    fleet::{Order, ShelfTerms},
+};
+use quorate_shard::state::Mark;
+use quorate_shelf::{Error, Shelf};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// How long a failure is shown in the node's status. Whatever failed is tried again sooner than this.
+const TROUBLE_SHOWN_MS: u64 = 15_000;
+const LAG_SHOWN_MS: u64 = 60_000;
+
+/// What the node has and knows of the shelf.
+#[derive(Default)]
+pub(crate) struct NodeShelf {
+    /// Absent if its configuration names none.
+    pub shelf: Option<Arc<Shelf>>,
+    pub counts: Counts,
+    packing_jobs: usize,
+    is_scrubbing: bool,
+    readers: reads::Readers,
+    /// The last failure, and when it came.
+    trouble: Option<(String, u64)>,
+}
+
+/// Since the node's start.
+#[derive(Default)]
+pub(crate) struct Counts {
+    pub failures: u64,
+    pub fetches: u64,
+    pub scrubbed_bytes: u64,
+    pub mended: u64,
+    pub lost: u64,
+}
+
+/// What one replica knows of the shelf.
+#[derive(Default)]
+pub(super) struct ReplicaShelf {
+    /// As of a checkpoint that is in the store.
+    saved: Reach,
+    /// A later one, and the entry that a checkpoint must reach for that to count.
+    unsaved: Option<(Index, Reach)>,
+    rounds: round::Rounds,
+    duty: round::Duty,
+    scrubber: scrub::Scrubber,
+}
+
+/// What a shard's state allows its store to drop.
+#[derive(Default, Clone, PartialEq)]
+struct Reach {
+    packed: Range<Index>,
+    expired: Option<Mark>,
+}
+
+impl NodeShelf {
+    fn note_failure(&mut self, now: u64, error: &Error) {
+        if self.trouble.as_ref().is_none_or(|(_, at)| now >= at + TROUBLE_SHOWN_MS) {
+            tracing::warn!(%error, "the shelf has a fault");
+        }
+        self.counts.failures += 1;
+        self.counts.lost += u64::from(matches!(error, Error::Lost(_)));
+        // A status is short, and any client may read it. So only the log has the store's own words.
+        let shown = match error {
+            Error::Failed(name, _) => format!("the store `{name}` does not answer"),
+            error => error.to_string(),
+        };
+        self.trouble = Some((shown, now));
+    }
+}
+
+impl Host {
+    /// The shelf, if the fleet has ordered one and this node has its key and all its stores.
+    fn ordered_shelf(&self) -> Option<&Arc<Shelf>> {
+        let (terms, shelf) = (self.witness.roster().shelf()?, self.shelf.shelf.as_ref()?);
+        let has_stores = terms.stores.iter().all(|name| shelf.names().any(|it| it == *name));
+        (has_stores && shelf.key_hash() == terms.key_hash).then_some(shelf)
+    }
+
+    /// Whether the fleet has ordered a shelf that this node's configuration does not match.
+    pub fn lacks_shelf(&self) -> bool {
+        self.witness.roster().shelf().is_some() && self.ordered_shelf().is_none()
+    }
+
+    /// What its operator should know, if anything.
+    pub fn trouble_with_shelf(&self, shards: &Shards) -> Option<String> {
+        let unconfigured = "its `shelf_file` lacks the fleet's key or one of the stores";
+        let failure =
+            self.shelf.trouble.as_ref().filter(|(_, at)| self.clock() < at + TROUBLE_SHOWN_MS);
+        let lags = shards.iter().map(|(id, it)| (it.shelf_lag_ms(self), id));
+        let lag = lags.max().filter(|(lag_ms, _)| *lag_ms >= LAG_SHOWN_MS);
+        let notes = [
+            self.lacks_shelf().then(|| unconfigured.into()),
+            failure.map(|(shown, _)| shown.clone()),
+            lag.map(|(lag_ms, shard)| {
+                format!("a pack of shard {shard} has been due for {} s", lag_ms / 1000)
+            }),
+        ];
+        let notes = Vec::from_iter(notes.into_iter().flatten());
+        (!notes.is_empty()).then(|| ShelfTerms::NOTE.to_owned() + &notes.join(", and "))
+    }
+}
+
+impl Shard {
+    pub(super) fn tend_shelf(&mut self, host: &mut Host) -> Result<(), Stop> {
+        if host.witness.roster().shelf().is_none() && self.state().shelving().list.packs() == 0 {
+            return Ok(());
+        }
+        self.lead_rounds(host);
+        self.do_duty(host);
+        self.scrub_shelf(host);
+        self.trim_what_is_shelved(host)
+    }
+
+    fn trim_what_is_shelved(&mut self, host: &mut Host) -> Result<(), Stop> {
+        let (id, state, own) = (self.group().id(), self.replica.state(), &mut self.shelf);
+        let reach =
+            Reach { packed: state.shelving().list.unbroken(), expired: state.shelving().expired };
+        // A peer's checkpoint has then replaced the log, which may have been of another life.
+        if !host.disk.store.is_durably_whole(id) || own.saved.packed.end > reach.packed.end {
+            (own.saved, own.unsaved) = Default::default();
+            return Ok(());
+        }
+        let stored = host.disk.store.stored_checkpoint_index(id).unwrap_or(0);
+        if own.unsaved.is_none() && reach != own.saved {
+            own.unsaved = Some((self.replica.applied(), reach));
+        } else if let Some((_, reach)) = own.unsaved.take_if(|(at, _)| *at <= stored) {
+            own.saved = reach;
+        }
+        if self.replica.is_refilling_a_follower(&host.context()) {
+            return Ok(());
+        }
+        if let Some(Mark { index, stamp, .. }) = own.saved.expired {
+            host.disk.store.trim_shelved_runs(id, index, stamp);
+        }
+        let Some(terms) = host.witness.roster().shelf().filter(|_| !host.lacks_shelf()) else {
+            return Ok(());
+        };
+        let before = state.age_ms().saturating_sub(terms.window_ms);
+        let was_trimmed = state.forgotten_before() > 0;
+        let shelved = host.disk.store.shelve(id, own.saved.packed.clone(), before, was_trimmed);
+        unless_damaged(shelved.map_err(Stop::from)).map(drop)
+    }
+
+    /// The applied entries that are in no pack, if it leads under an order for a shelf.
+    pub fn unshelved_entries(&self, host: &Host) -> u64 {
+        let packed = self.state().shelving().list.last();
+        let before = packed.max(host.disk.store.first_index(self.group().id()) - 1);
+        self.shelf
+            .rounds
+            .overdue_ms(host.clock())
+            .map_or(0, |_| self.applied().saturating_sub(before))
+    }
+
+    /// How long its next pack has been due, if it leads.
+    pub fn shelf_lag_ms(&self, host: &Host) -> u64 {
+        self.shelf.rounds.overdue_ms(host.clock()).unwrap_or(0)
+    }
+}
+
+/// Whether it is an order for a shelf, which no node below level 8 can read.
+pub(crate) fn orders_shelf(request: &Request) -> bool {
+    matches!(request, Request::Order(it) if matches!(it.order, Order::SetShelf { .. }))
+}
+
+/// Takes the result of a [`ShelfJob`].
+pub(crate) fn finish_shelf_job(host: &mut Host, shards: &mut Shards, done: ShelfDone) {
+    let ShelfDone { group, instance, failure, outcome } = done;
+    failure.iter().for_each(|error| host.shelf.note_failure(host.now.monotonic_ms, error));
+    let shard = shards.get_mut(&group.shard).filter(|it| it.instance == instance);
+    match outcome {
+        work::Outcome::Packed { asker, ask, pack } => {
+            host.shelf.packing_jobs -= 1;
+            shard.into_iter().for_each(|it| it.finish_duty(host, asker, ask, pack));
+        }
+        work::Outcome::Scrubbed(step) => {
+            host.shelf.is_scrubbing = false;
+            host.shelf.counts.scrubbed_bytes += step.bytes;
+            host.shelf.counts.mended += step.mended;
+            shard.into_iter().for_each(|it| it.shelf.scrubber.finish(host.clock(), &step));
+        }
+        work::Outcome::Fetched { reader, may_go_on } => reads::finish(host, reader, may_go_on),
+    }
+}

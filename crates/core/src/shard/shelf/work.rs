@@ -1,0 +1,89 @@
+//! The jobs that wait for the shelf's stores.
+
+use super::round::Ask;
+use super::scrub::{self, Step};
+use crate::shard::Group;
+use bytes::Bytes;
+use quorate_consensus::Index;
+use quorate_protocol::NodeId;
+use quorate_shelf::{Error, List, PackRef, Shelf};
+use quorate_store::Snapshot;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+const READ_BYTES: usize = 1 << 20;
+
+pub(crate) struct ShelfJob {
+    pub(super) group: Group,
+    pub(super) instance: u64,
+    pub(super) shelf: Arc<Shelf>,
+    pub(super) list: Arc<List>,
+    pub(super) work: Work,
+}
+
+pub(super) enum Work {
+    Pack { asker: NodeId, ask: Ask, log: Snapshot },
+    Scrub { from: Index, log: Snapshot },
+    Fetch { reader: u64, index: Index },
+}
+
+pub(crate) struct ShelfDone {
+    pub(super) group: Group,
+    pub(super) instance: u64,
+    pub(super) failure: Option<Error>,
+    pub(super) outcome: Outcome,
+}
+
+pub(super) enum Outcome {
+    Packed { asker: NodeId, ask: Ask, pack: Option<PackRef> },
+    Scrubbed(Step),
+    Fetched { reader: u64, may_go_on: bool },
+}
+
+impl ShelfJob {
+    pub fn run(self) -> ShelfDone {
+        let Self { group, instance, shelf, list, work } = self;
+        let (outcome, failure) = match work {
+            Work::Pack { asker, ask, log } => {
+                let entries = read_entries(log, ask.first..=ask.through, shelf.sizes().pack_bytes);
+                let made = entries.map(|entries| shelf.pack(&list, ask.first, &entries));
+                let stored = made.map(|pack| match ask.is_read_back {
+                    true => shelf.read_back(group.shard, &pack).map(|()| pack.reference),
+                    false => shelf.put(group.shard, &pack).map(|()| pack.reference),
+                });
+                let pack = stored.as_ref().and_then(|it| it.as_ref().ok().copied());
+                (Outcome::Packed { asker, ask, pack }, stored.and_then(Result::err))
+            }
+            Work::Scrub { from, log } => {
+                let (step, failure) = scrub::step(&shelf, group.shard, &list, from, log);
+                (Outcome::Scrubbed(step), failure)
+            }
+            Work::Fetch { reader, index } => {
+                let failure = shelf.fetch(group.shard, &list, index).err();
+                let may_go_on = matches!(failure, None | Some(Error::Lost(_)));
+                (Outcome::Fetched { reader, may_go_on }, failure)
+            }
+        };
+        ShelfDone { group, instance, failure, outcome }
+    }
+}
+
+/// Stops after the entry that brings them to `most_bytes`. None if this disk does not give them.
+///
+/// It takes the snapshot, which keeps files on the disk, so that no wait for a store holds that.
+pub(super) fn read_entries(
+    log: Snapshot,
+    wanted: RangeInclusive<Index>,
+    most_bytes: usize,
+) -> Option<Vec<Bytes>> {
+    let ((mut next, last), mut entries, mut bytes) = (wanted.into_inner(), Vec::new(), 0);
+    while next <= last && bytes < most_bytes {
+        for entry in log.read_among(next..last + 1, READ_BYTES).ok().filter(|it| !it.is_empty())? {
+            if bytes < most_bytes {
+                (next, bytes) = (next + 1, bytes + entry.len());
+                entries.push(entry);
+            }
+        }
+    }
+    Some(entries).filter(|it| !it.is_empty())
+}

@@ -1,0 +1,86 @@
+//! Which of the shard's old entries are on the shelf, and which of those the retention has passed.
+//!
+//! The list of packs is here and nowhere else. So after any rollback or salvage it still fits the log and the
+//! archive, which go back with it.
+//!
+//! A store usually finds what has expired by the dates of its old checkpoints. Under a shelf those go with the
+//! entries, long before the retention ends. So each pack brings a [`Mark`] of one, and a few are kept here.
+
+use super::{LogIndex, ShardState};
+use quorate_protocol::Millis;
+use quorate_shelf::{List, PackRef};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A pack that most replicas have found in every store. Version 8 stores it as it is.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Shelved {
+    /// The last entry of the list for which it was made.
+    pub after: LogIndex,
+    /// Where it is.
+    pub pack: PackRef,
+    /// The leader's newest checkpoint up to its end.
+    pub mark: Option<Mark>,
+}
+
+/// What is remembered of a checkpoint. Version 8 stores it as it is.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Its entry.
+    pub index: LogIndex,
+    /// See [`ShardState::forgotten_before`].
+    pub stamp: u64,
+    /// Nothing that was archived after it refers to an earlier entry.
+    pub oldest_needed: LogIndex,
+}
+
+/// Version 8 stores it as it is.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub struct Shelving {
+    /// The packs.
+    pub list: Arc<List>,
+    /// The log's time when the last was added.
+    pub added_ms: Millis,
+    /// The last of each cohort of the retention, oldest first.
+    marks: Vec<Mark>,
+    /// The newest mark that is past the retention. What was archived up to there may go.
+    pub expired: Option<Mark>,
+    /// No earlier entry is needed any more. It trails `expired` by one mark, since an archive file that
+    /// reaches across a mark stays until the next.
+    pub kept_from: LogIndex,
+}
+
+impl ShardState {
+    /// What it has on the shelf.
+    pub fn shelving(&self) -> &Shelving {
+        &self.saved.v8.shelving
+    }
+
+    pub(super) fn apply_shelved(&mut self, Shelved { after, pack, mark }: Shelved) {
+        let shelving = &mut self.saved.v8.shelving;
+        if after == shelving.list.last() && after < pack.first && self.saved.has_v8_entry {
+            Arc::make_mut(&mut shelving.list).push(pack);
+            shelving.added_ms = self.saved.time_ms;
+            let newest = shelving.marks.last().or(shelving.expired.as_ref()).map(|it| it.index);
+            shelving.marks.extend(mark.filter(|it| Some(it.index) > newest));
+            self.follow_marks();
+        }
+    }
+
+    /// Call this once the cohorts or the marks have changed.
+    pub(super) fn follow_marks(&mut self) {
+        let (retention, shelving) = (&self.saved.retention, &mut self.saved.v8.shelving);
+        let past = shelving.marks.partition_point(|it| it.stamp < retention.forgotten_before);
+        for mark in shelving.marks.drain(..past) {
+            shelving.kept_from = shelving.expired.replace(mark).map_or(0, |it| it.oldest_needed);
+        }
+        let cohort = |mark: &Mark| retention.cohorts.partition_point(|it| it.stamp < mark.stamp);
+        shelving.marks.dedup_by(|later, earlier| {
+            let is_same = cohort(later) == cohort(earlier);
+            if is_same {
+                *earlier = *later;
+            }
+            is_same
+        });
+    }
+}
