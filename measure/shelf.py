@@ -1,0 +1,141 @@
+"""What a shelf costs and saves: the same load on a fresh fleet with one, and on one without.
+
+python measure/shelf.py target/release/quorate workloads/peak.toml --runs 3
+
+The stores are two directories beside the nodes, unless --stores names a file with their tables.
+Each run prints one line of JSON. It exits with an error if the bench finds a wrong answer.
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+from local_cluster import LocalCluster
+
+DIRECTORIES = "".join(f"[stores.{it}]\nkind = 'directory'\npath = '{it}'\n" for it in "ab")
+NODES = 5
+
+
+class Fleet(LocalCluster):
+    def run(self, *words: object) -> str:
+        settings = {"QUORATE_HOME": str(self.directory), "QUORATE_CLUSTER": str(self.file)}
+        command = [self.binary, *map(str, words)]
+        done = subprocess.run(
+            command, env=os.environ | settings, cwd=self.directory, text=True, capture_output=True
+        )
+        if done.returncode:
+            raise SystemExit(f"{command} failed: {done.stderr[-800:]}")
+        return done.stdout
+
+    def restart(self) -> None:
+        self.down()
+        self.run("cluster", "up", "--dir", "cluster")
+        status = json.loads(self.run("cluster", "status", "--dir", "cluster", "--json"))
+        self.pids = [node["pid"] for node in status["nodes"]]
+        self.run("fleet", "status", "--healthy", "--wait", "5min")
+
+    def total(self, metric: str) -> float:
+        pages = (urllib.request.urlopen(f"http://{it}/metrics").read() for it in self.addresses)
+        return sum(float(re.findall(rf"(?m)^{metric} (\S+)", it.decode())[0]) for it in pages)
+
+    def log_of(self, node: int) -> Path:
+        return self.file.parent / "nodes" / str(node) / "data" / "log"
+
+    def add_shelf(self, stores: str, window: str) -> None:
+        for name in "ab":
+            (self.directory / name).mkdir()
+        (self.directory / "shelf.toml").write_text(f"key_file = 'shelf.key'\n{stores}")
+        self.run("fleet", "shelf", "new-key", "--out", "shelf.key")
+        for path in self.file.parent.glob("nodes/*/node.toml"):
+            path.write_text("shelf_file = '../../../shelf.toml'\n" + path.read_text())
+        key = "cluster/fleet/operator.key"
+        self.run("fleet", "shelf", "order", "--window", window, "--key", key, "--yes")
+
+    def decide(self, number: int) -> str:
+        """Each has a committee of its own, so that they lie in different packs."""
+        name, how = f"old{number}", ("--key", "a.key", "--yes", "--json")
+        self.run("committee", "found", name, "a.pub", "--threshold", 1, *how)
+        opened = self.run("decision", "open", name, "pay", "--no-reference", "--approve", *how)
+        return f"{name} {json.loads(opened)['id']}"
+
+    def certificate_ms(self, decision: str) -> float:
+        """The whole command, which also verifies the certificate."""
+        began = time.monotonic()
+        self.run("decision", "certificate", *decision.split())
+        return round((time.monotonic() - began) * 1000, 1)
+
+    def refill_seconds(self, node: int) -> float:
+        self.run("cluster", "stop", "--dir", "cluster", node)
+        for store in ("log", "witness"):
+            shutil.rmtree(self.log_of(node).with_name(store))
+        began = time.monotonic()
+        self.run("cluster", "start", "--dir", "cluster", node)
+        while True:
+            try:
+                urllib.request.urlopen(f"http://{self.addresses[node]}/readyz").close()
+                return round(time.monotonic() - began, 1)
+            except OSError:
+                time.sleep(0.05)
+
+
+def measure(fleet: Fleet, args: argparse.Namespace, has_shelf: bool) -> dict[str, Any]:
+    fleet.up(NODES, None)
+    if has_shelf:
+        fleet.add_shelf(args.stores.read_text() if args.stores else DIRECTORIES, args.window)
+    fleet.restart()
+    fleet.run("key", "generate", "a.key")
+    old = [fleet.decide(number) for number in range(5)]
+    load = ("--scale", args.scale, "--duration", args.duration, "--references", "--json")
+    cpu_before = fleet.cpu_seconds()
+    output = fleet.run("bench", args.workload.resolve(), "--cluster", fleet.file, *load)
+    report = json.loads(output.splitlines()[-1])
+    time.sleep(args.settle)
+    # That includes the packs which were still to be made when the load ended.
+    cpu_seconds = fleet.cpu_seconds() - cpu_before
+    files = list(fleet.log_of(0).iterdir())
+    sizes = {it.suffix: 0 for it in files}
+    for file in files:
+        sizes[file.suffix] += file.stat().st_size if file.exists() else 0
+    return {
+        "shelf": has_shelf,
+        "decisions": sum(report["decisions"].values()),
+        "cpu_seconds": round(cpu_seconds, 1),
+        "p99_ms": report["p99_ms"],
+        "node_mb": {kind: round(size / 1e6, 1) for kind, size in sorted(sizes.items())},
+        "store_mb": round(fleet.total("quorate_shelf_bytes") / 1e6, 1),
+        "certificate_ms": [fleet.certificate_ms(it) for it in old],
+        "fetches": fleet.total("quorate_shelf_fetches"),
+        "refill_seconds": fleet.refill_seconds(NODES - 1),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("workload", type=Path)
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--scale", type=float, default=1)
+    parser.add_argument("--duration", type=int, default=60, help="of the load, in seconds")
+    parser.add_argument("--settle", type=int, default=100, help="seconds of rest after the load")
+    parser.add_argument("--window", default="30s")
+    parser.add_argument("--stores", type=Path)
+    args = parser.parse_args()
+    for has_shelf in [False, True] * args.runs:
+        with tempfile.TemporaryDirectory(dir=os.environ.get("TMPDIR", "/var/tmp")) as directory:
+            fleet = Fleet(str(args.binary.resolve()), Path(directory))
+            try:
+                print(json.dumps(measure(fleet, args, has_shelf)), flush=True)
+            finally:
+                fleet.down()
+
+
+if __name__ == "__main__":
+    main()
