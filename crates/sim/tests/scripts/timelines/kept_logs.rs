@@ -322,6 +322,72 @@ fn the_log_of_an_abandoned_rebuild_makes_way() {
     }
 }
 
+/// The kept timeline has moved the shard off every node that has a log in the abandoned one.
+fn keep_a_timeline_that_has_left_every_log(seed: u64) {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let mut scenario = Scenario { has_one_zone: true, ..Scenario::calm(9, 3, 1) };
+    scenario.tuning.heal_after_ms = 3000;
+    scenario.tuning.checkpoint_ms = pick(rng, &[1000, 3_600_000]);
+    let mut script = Script::seeded(scenario, seed);
+    let (all, old) = (script.others(&[]), script.replicas(0));
+    let asked = script.others(&old)[0];
+    let past = script.go_on((pick(rng, &[1, 20]), 0));
+    script.world.sleep(pick(rng, &[1100, 61_000]));
+    let (first, memories) = (script.back_up(&all), script.snapshots());
+    let first_epoch = script.epoch.clone();
+
+    // A quiet abandoned time leaves no record, so only the operator's word hides its approval.
+    let abandoned = script.approved(0);
+    if rng.random() {
+        script.rotate_apart(0, 2);
+        script.go_on((0, rng.random_range(0..2)));
+    }
+    script.world.sleep(3000);
+    let mut disks = script.back_up(&all);
+
+    script.world.drop_frames();
+    if rng.random() {
+        script.resume_all(&memories)
+    } else {
+        script.restore(&first)
+    }
+    script.epoch = first_epoch;
+    script.world.sleep(61_000);
+    for &id in &old {
+        script.cut_power(&[id]);
+        script.await_that("it was replaced", |it| !it.replicas(asked).contains(&id));
+        script.world.sleep(3000);
+    }
+    let hosts = [script.replicas(asked), old.clone()].concat();
+    let kept = script.others(&hosts)[0];
+    disks.retain(|(id, _)| *id != kept);
+
+    script.cut_power(&all);
+    script.world.drop_frames();
+    for (id, image) in &disks {
+        let disk = script.world.machine(*id).disk.clone();
+        disk.restore(image);
+        timeline::give_up(Arc::new(disk), &[0], 1).unwrap();
+    }
+    // The voters may have elected one of their own by the time that the logs arrive.
+    script.start(&script.others(&old));
+    script.world.sleep(pick(rng, &[0, 10_000]));
+    script.start(&old);
+    for _and_after_a_restart in 0..2 {
+        past.iter().for_each(|it| assert_eq!(script.certify(kept, it), Ok(Outcome::Approved)));
+        assert_eq!(script.outcome(kept, &abandoned), Err(Refusal::Interrupted));
+        script.approved(kept);
+        script.world.sleep(60_000);
+        assert!(all.iter().all(|id| script.world.metrics(*id).unwrap().ready));
+        script.restart(&all);
+    }
+}
+
+#[test]
+fn a_log_on_a_node_that_the_shard_has_left_keeps_the_past_too() {
+    super::random::play_each("0..20", keep_a_timeline_that_has_left_every_log);
+}
+
 /// Its log began no generation at the fork, so only the hashes prove which of its epochs are from before.
 #[test]
 fn so_it_does_for_a_committee_that_rotated_in_an_abandoned_timeline_that_ran_on() {
