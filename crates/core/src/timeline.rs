@@ -1,14 +1,13 @@
 //! The operator's part where disks from two timelines have met: seeing both, and giving one up.
 
 use crate::host::Host;
-use crate::shard::{Group, Shard, Shards, abandon, beginning_on_disk, head_of, is_abandoned};
+use crate::shard::{Group, abandon, beginning_on_disk, head_of, is_abandoned};
 use crate::stop::unless_damaged;
 use crate::{LOG_DIR, Stop};
 use quorate_protocol::ShardId;
-use quorate_protocol::fleet::since;
 use quorate_protocol::reply::{Branch, BranchEpoch};
 use quorate_store::{Disk, Options, Store};
-use quorate_witness::{Error, Fork, Log, SEGMENT_BYTES, files};
+use quorate_witness::{Error, Fork, SEGMENT_BYTES, files};
 use std::sync::Arc;
 
 /// A status names this many shards that have forked. Others are named once those are settled.
@@ -35,19 +34,6 @@ pub(crate) fn branches(host: &Host) -> Vec<Branch> {
         };
     let shards = host.witness.unsure().iter().copied();
     shards.filter_map(|it| describe(it, host.witness.fork(it)?).ok()).take(MOST_BRANCHES).collect()
-}
-
-/// Tells the witness which logs here are empty or given up, so that no empty one leads while another is left.
-pub(crate) fn describe_logs(host: &mut Host, shards: &Shards) {
-    let describe = |local: &Shard| match local.raft() {
-        raft if raft.offers_last_resort() => Some(Log::LastResort),
-        raft => {
-            (raft.last_index() == 0 && host.level >= since::STORED_PASSAGE).then_some(Log::Empty)
-        }
-    };
-    let logs =
-        shards.iter().filter_map(|(shard, local)| Some((*shard, describe(local)?))).collect();
-    host.witness.describe_logs(logs);
 }
 
 /// Sets aside the ledgers that a stopped node holds of `shards`, out of the network's `count`, and every

@@ -1,7 +1,7 @@
 //! The state that every role of a witness works on.
 
 use quorate_planted::planted;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use quorate_protocol::fleet::SignedOrder;
@@ -15,7 +15,6 @@ use crate::ledger::{Ledgers, Stamp};
 use crate::message::{Ask, Offer};
 use crate::relay::peers::Peers;
 use crate::relay::waves::{WaveId, Waves};
-use crate::sweep::Log;
 use crate::{Error, Event};
 
 pub(crate) struct Context {
@@ -25,8 +24,6 @@ pub(crate) struct Context {
     pub rng: SmallRng,
     pub ledgers: Ledgers,
     pub fleet: Fleet,
-    /// The logs on this node that matter to a sweep.
-    pub logs: BTreeMap<ShardId, Log>,
     pub inheritance: Inheritance,
     pub peers: Peers,
     pub waves: Waves,

@@ -34,7 +34,6 @@ fn holding(round: u64, records: &[Record]) -> Context {
         rng: SmallRng::seed_from_u64(0),
         inheritance: Inheritance::of(&fleet, &ledgers),
         fleet,
-        logs: BTreeMap::new(),
         ledgers,
         peers: Peers::new(0, 0, 5),
         waves: Default::default(),
