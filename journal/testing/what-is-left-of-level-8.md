@@ -11,7 +11,7 @@ Losses and wrong answers come before any work on speed.
 | | State | Next step |
 |---|---|---|
 | V31 | [Mended](../consensus/storing-the-passage.md), at the price of a second wave for each rotation | Measure that on real nodes. The journal has a design that would cost a rotation nothing |
-| M13 | [Mended](../consensus/proving-the-fork.md#a-hash-for-each-outcome), but for what is now past the bounds | Try it on real processes |
+| M13 | [Mended](../consensus/proving-the-fork.md#a-hash-for-each-outcome), but for what is now past the bounds, and for a log on a node that the shard has left | [Finish that cure](../consensus/proving-the-fork.md#a-log-on-a-node-that-the-shard-has-left), and try all of it on real processes. No second reader has seen the three new tests of two executions, or [the tests that V31's cure changed](../consensus/storing-the-passage.md#checks) |
 | V10 | The command line's veto [is mended](../clients/bugs/v10-a-veto-waited-for-a-chain.md) | Let the page and the libraries veto without the chain too |
 | Stamps at level 7 (T1) | [Mended](../consensus/stamps-at-level-7.md), but for a shard that has lost data and has a leader of 0.9.0 | Decide whether foundings on such a shard may wait for `finish-upgrade`, which would close it |
 | Lists after resumed machines | The overwritten tail is [mended](../storage/bugs/d2-snapshots-reuse-outcome-numbers.md#the-settled-date-is-no-longer-trusted). A sibling with no election is a known issue (D2) | Put the last open into the bookmark |
