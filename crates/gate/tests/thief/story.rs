@@ -185,7 +185,10 @@ impl Story {
     fn approve(&mut self, id: Id) {
         for who in PEOPLE.into_iter().choose_multiple(&mut self.rng, 2) {
             let (vote, now_ms) = (self.vote_by(id, who, Choice::Approve), self.fleet.now());
-            if self.fleet.ask(Request::Vote(vote.clone())).is_some() {
+            if self.fleet.view(self.judge.decisions[&id].vault).epoch.has_revoked(&vote.voter) {
+                // The service keeps such a vote unsettled until the deadline, so no answer is waited for.
+                _ = self.fleet.script.world.call(0, Request::Vote(vote));
+            } else if self.fleet.ask(Request::Vote(vote.clone())).is_some() {
                 let it = self.judge.decisions.get_mut(&id).unwrap();
                 it.approvers.insert(vote.voter);
                 it.ripe_ms = it.ripe_ms.or((it.approvers.len() >= 2).then_some(now_ms));
