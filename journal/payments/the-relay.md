@@ -28,6 +28,10 @@ The gate is the last clause, so it has a promise for every decision that can be 
 - **The reference is in the query.** The first route had it in the path, where a client drops a reference of `..`. A thief's approval with that reference would have stopped every audit export.
 - **A question about a reference shows the gate its ending.** A decision that was stopped while no relay ran is in no list, and the backend still needs its voucher.
 
+## A bug that the repeated tests found
+
+A relay does not report what was already final when it started. It took that baseline after its first send, so a chain that mined at once got the first payment into the baseline. The payment was made, but neither its `paid` line nor an alarm for its failure would come. It showed within four runs of the audit's test on a loaded machine. The baseline is now taken before anything is sent.
+
 ## Costs and what is left
 
 A vault with an open decision costs two list reads a second, and an idle one a read every 30 s. That is fine for hundreds of vaults, and was not tried with thousands. A watch on the gate's key would replace the polling.

@@ -31,9 +31,11 @@ impl Lane {
         };
         let mined = relay.ethereum.nonce(address, None).await?;
         self.flights.retain(|nonce, _| *nonce >= mined);
-        let sent = if mined < signed { self.send_from(mined).await } else { Ok(()) };
-        let settled = self.settle(signed).await?;
-        sent?;
+        // This comes first, or a transaction that is mined at once would pass for one that was final at the start.
+        let settled = self.settle(signed).await;
+        if mined < signed {
+            self.send_from(mined).await?;
+        }
         // Another relay may have had more signed since the first read.
         let is_foreign =
             mined > signed && Some(mined) > relay.standing(vault, self.chain).await?.next_nonce;
@@ -41,7 +43,7 @@ impl Lane {
             !is_foreign,
             "its account has sent transactions that the gate's record lacks, so its asset key was used elsewhere"
         );
-        Ok(if settled < signed { Pace::Busy } else { Pace::Idle })
+        Ok(if settled? < signed { Pace::Busy } else { Pace::Idle })
     }
 
     /// Sends the first of the payments that are not mined. A node takes only so many from one account.
