@@ -5,6 +5,7 @@ mod audits;
 #[path = "../desk/mod.rs"]
 mod desk;
 mod faults;
+mod manual;
 mod rate;
 mod rig;
 mod transfers;
