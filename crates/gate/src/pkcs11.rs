@@ -1,8 +1,10 @@
 //! Asset keys in a PKCS#11 token.
 //!
 //! A key's id is its vault's genesis, and its label has the vault's name. The key is made so that neither
-//! can be changed, so no file on the gate's machine says whose money a key guards. The mark is the label of
-//! a data object, since tokens let a label change where they may not let a value.
+//! can be changed, so no file on the gate's machine says whose money a key guards.
+//!
+//! The mark is the label of a data object, after a number. Two objects take it in turn, since a gate that
+//! is killed while SoftHSM rewrites one loses that object.
 
 use crate::{AssetKey, Token};
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +16,7 @@ use cryptoki::types::AuthPin;
 use k256::ecdsa::VerifyingKey;
 use quorate_crypto::Hash;
 use quorate_protocol::Name;
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -29,7 +31,7 @@ pub struct Pkcs11Token {
     session: Session,
     /// With the handle of the private half, by genesis.
     keys: BTreeMap<Hash, (AssetKey, ObjectHandle)>,
-    mark: Cell<Option<ObjectHandle>>,
+    marks: RefCell<Vec<ObjectHandle>>,
 }
 
 impl Pkcs11Token {
@@ -47,9 +49,8 @@ impl Pkcs11Token {
         let pin = AuthPin::new(pin.into());
         session.login(UserType::User, Some(&pin)).context("cannot log in to the token")?;
         let marks = session.find_objects(&mark_template())?;
-        ensure!(marks.len() <= 1, "the token has the marks of several gates");
-        let mut token =
-            Self { session, keys: BTreeMap::new(), mark: marks.first().copied().into() };
+        ensure!(marks.len() <= 2, "the token has the marks of several gates");
+        let mut token = Self { session, keys: BTreeMap::new(), marks: marks.into() };
         token.read_keys()?;
         Ok(token)
     }
@@ -121,6 +122,24 @@ impl Pkcs11Token {
         Ok(found)
     }
 
+    /// Each with its number and its object, the older first.
+    fn read_marks(&self) -> Result<Vec<(u64, Hash, ObjectHandle)>> {
+        let mut marks = Vec::new();
+        for &handle in &*self.marks.borrow() {
+            let attributes = self.session.get_attributes(handle, &[AttributeType::Label])?;
+            let [Attribute::Label(label)] = &attributes[..] else {
+                bail!("the token's mark has no label")
+            };
+            let parts = str::from_utf8(label).ok().and_then(|it| it.split_once(' '));
+            let read = parts.and_then(|(number, mark)| {
+                Some((number.parse().ok()?, mark.parse().ok()?, handle))
+            });
+            marks.push(read.context("the token's mark is malformed")?);
+        }
+        marks.sort_by_key(|(number, ..)| *number);
+        Ok(marks)
+    }
+
     fn point(&self, public: ObjectHandle) -> Result<VerifyingKey> {
         let attributes = self.session.get_attributes(public, &[AttributeType::EcPoint])?;
         let [Attribute::EcPoint(wrapped)] = &attributes[..] else {
@@ -151,20 +170,16 @@ impl Token for Pkcs11Token {
     }
 
     fn mark(&self) -> Result<Option<Hash>> {
-        let Some(handle) = self.mark.get() else { return Ok(None) };
-        let attributes = self.session.get_attributes(handle, &[AttributeType::Label])?;
-        let [Attribute::Label(label)] = &attributes[..] else {
-            bail!("the token's mark has no label")
-        };
-        let mark = String::from_utf8_lossy(label).parse().ok();
-        mark.map(Some).context("the token's mark is malformed")
+        Ok(self.read_marks()?.pop().map(|(_, mark, _)| mark))
     }
 
     fn set_mark(&self, mark: Hash) -> Result<()> {
-        let label = Attribute::Label(mark.to_string().into());
-        let set = match self.mark.get() {
-            Some(handle) => self.session.update_attributes(handle, &[label]),
-            None => {
+        let marks = self.read_marks()?;
+        let number = marks.last().map_or(0, |(number, ..)| number + 1);
+        let label = Attribute::Label(format!("{number} {mark}").into());
+        let set = match marks[..] {
+            [(_, _, older), _, ..] => self.session.update_attributes(older, &[label]),
+            _ => {
                 let mut template = mark_template();
                 template.extend([
                     label,
@@ -172,7 +187,9 @@ impl Token for Pkcs11Token {
                     Attribute::Private(true),
                     Attribute::Modifiable(true),
                 ]);
-                self.session.create_object(&template).map(|handle| self.mark.set(Some(handle)))
+                self.session
+                    .create_object(&template)
+                    .map(|handle| self.marks.borrow_mut().push(handle))
             }
         };
         set.context("the token did not take the record's mark")

@@ -21,6 +21,20 @@ fn each_reference_is_paid_once_however_the_gate_and_the_relay_are_killed() {
 }
 
 #[test]
+fn a_gate_starts_although_its_last_write_to_the_token_was_cut_short() {
+    let mut rig = Rig::new(1, "");
+    rig.start_relay("--confirmations 1");
+    rig.open("w-1", "1 ETH");
+    rig.await_status("w-1", "is paid by");
+    rig.gate = None;
+    rig.desk.ok(": > $(ls -t tokens/*/*-*.object | head -n 1)");
+    rig.start_gate();
+    rig.open("w-2", "1 ETH");
+    assert_eq!(rig.await_status("w-2", "is paid by"), 0);
+    assert_eq!(rig.received(None), 2 * ETH);
+}
+
+#[test]
 fn an_old_record_is_refused_and_a_new_one_trusts_no_limit() {
     let mut rig = Rig::new(1, "");
     rig.desk.exits(1, &with_tools("quorate-gate run"), "which a running gate keeps locked");
