@@ -39,7 +39,7 @@ So the gate rejects only for what follows from the open and the captured policy,
 | The newest mark alone, or the one before it | A token that loses its last writes in a power cut would lock the true record out |
 | **A random mark for each commit, all kept in the record, and the newest in the token** | Chosen. The record must hold the token's mark. It costs one read and one write of the token for each batch |
 
-The mark is the label of a data object. We did not try its value, since we recalled that SoftHSM does not let that change. The gate compares the mark before each write, which catches a second gate on the same token unless the two race within one commit. At first only a sealed reference moved the mark. Writing the test's judge showed that an old copy would then forget the newest epoch, so learning an epoch moves it too.
+The mark is the label of a data object. We did not try its value, since we recalled that SoftHSM does not let that change. At first there was one object. But SoftHSM rewrites the file of an object in place, as far as we know, so a kill could have lost the mark and locked the true record out. About 160 kills did not show that. Two objects now take the mark in turn, and a test empties the newer. The gate compares the mark before each write, which catches a second gate on the same token unless the two race within one commit. At first only a sealed reference moved the mark. Writing the test's judge showed that an old copy would then forget the newest epoch, so learning an epoch moves it too.
 
 **A lost record fails closed.** A new one ignores what opened before it, as the critique asks. It also takes each window as full for its length, or the study's 99.5 ETH would come back. It takes each first nonce from the relay. A lie there only leaves a transaction unmined, and the alternative was 200 numbers typed by hand.
 
@@ -76,9 +76,9 @@ The mark is the label of a data object. We did not try its value, since we recal
 
 ## The seeded thief
 
-`crates/gate/tests/thief` runs the shipped gate on a real SQLite file against three simulated nodes, for 200 steps a seed. Its judge decodes each transaction, and shares no rule with the gate. CI runs 64 seeds, in about a minute on a busy machine. LONGRUN
+`crates/gate/tests/thief` runs the shipped gate on a real SQLite file against three simulated nodes, for 200 steps a seed. Its judge decodes each transaction, and shares no rule with the gate. CI runs 64 seeds, in about a minute on a busy machine. Another 1,200 seeds passed once. A first try at those stopped twice on a fault of the test, which waited for the answer to a revoked key's vote.
 
-It passed at its first run, which said little. So 26 guards were each taken out, and `mutants/bugs/gate.toml` lists them. The first thief missed one in 64 seeds, the second check of the limits, and needed 35 seeds for the deadline. Both need approvals that are kept and paid later, which random steps seldom make. With a tactic that hoards approvals, they fell at seeds 2 and 0. `gate-forgets-a-stop` was then found only at seed 49, because the guard that demands a promise hid it whenever the thief cast his kept vote at once. He now casts it half the time. MUTRUN
+It passed at its first run, which said little. So 26 guards were each taken out, and `mutants/bugs/gate.toml` lists them. The first thief missed one in 64 seeds, the second check of the limits, and needed 35 seeds for the deadline. Both need approvals that are kept and paid later, which random steps seldom make. With a tactic that hoards approvals, they fell at seeds 2 and 0. `gate-forgets-a-stop` was then found only at seed 49, because the guard that demands a promise hid it whenever the thief cast his kept vote at once. He now casts it half the time. In the last run all 26 fell: 18 at seed 0, and the slowest at seed 21.
 
 The thief's key is that of a person, the backend, or the gate as a member. A seed loses either the record or the fleet's data, since both together are past the bounds. The shipped relay is not in this test, since the thief takes its place. `crates/quorate/tests/vaults` kills the real one and the real gate.
 
