@@ -68,13 +68,31 @@ fn running_processes() -> Vec<Process> {
     let read = |entry: io::Result<fs::DirEntry>| {
         let entry = entry.ok()?;
         let id = entry.file_name().to_str()?.parse().ok()?;
-        let stat = fs::read(entry.path().join("stat")).ok()?;
-        // The name before the state may hold anything, brackets too.
-        let after_name = stat.rsplit(|byte| *byte == b')').next()?;
-        let mut fields = str::from_utf8(after_name).ok()?.split_whitespace();
-        fields.next().filter(|state| !matches!(*state, "Z" | "X"))?;
-        let mut number = || fields.next()?.parse().ok();
-        Some(Process { id, parent: number()?, group: number()?, session: number()? })
+        if_running(id, &fs::read(entry.path().join("stat")).ok()?)
     };
     fs::read_dir("/proc").into_iter().flatten().filter_map(read).collect()
+}
+
+fn if_running(id: i32, stat: &[u8]) -> Option<Process> {
+    // The name before the state may hold anything, brackets too.
+    let after_name = stat.rsplit(|byte| *byte == b')').next()?;
+    let fields = Vec::from_iter(str::from_utf8(after_name).ok()?.split_whitespace());
+    let number = |at: usize| fields.get(at)?.parse::<i32>().ok();
+    // The state is that of the first thread alone, which may end before the others.
+    let is_dead = matches!(*fields.first()?, "Z" | "X") && number(17)? <= 1;
+    (!is_dead).then_some(Process { id, parent: number(1)?, group: number(2)?, session: number(3)? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_runs_until_its_last_thread_has_ended() {
+        let session = |state, threads| {
+            let stat = format!("9 (a) b) {state} 1 2 3 0 -1 4 0 0 0 0 0 0 0 0 20 0 {threads} 0 77");
+            if_running(9, stat.as_bytes()).map(|it| it.session)
+        };
+        assert_eq!([session("S", 1), session("Z", 2), session("Z", 1)], [Some(3), Some(3), None]);
+    }
 }
