@@ -24,7 +24,8 @@ pub(super) struct Foundings {
 
 struct Founding {
     link: Arc<Link>,
-    was_acknowledged: bool,
+    /// The generation of its first acknowledgement.
+    acknowledged_in: Option<Option<GenerationId>>,
     /// It has no stamp, and a read has since asked for one.
     is_outdated: bool,
     /// The generations, other than its own, in which a read has shown that it is not on record.
@@ -36,7 +37,7 @@ impl Foundings {
     pub fn note(&mut self, link: Arc<Link>) {
         self.signed.push(Founding {
             link,
-            was_acknowledged: false,
+            acknowledged_in: None,
             is_outdated: false,
             absent_in: BTreeSet::new(),
         });
@@ -96,10 +97,19 @@ impl Foundings {
                     Ok(Reply::Committee(view)) => {
                         let has_run =
                             view.generation_id.is_some_and(|id| it.absent_in.contains(&id));
-                        assert!(!has_run, "{} was founded again", link.epoch().committee());
-                        it.was_acknowledged = true;
+                        let first = *it.acknowledged_in.get_or_insert(view.generation_id);
+                        // One with no stamp may be on its way while a read misses it. If it is first
+                        // seen in generation 0, which follows no known loss, that is its own generation.
+                        let is_own = link.epoch().config().stamps().next().is_none()
+                            && view.generation == 0
+                            && first == view.generation_id;
+                        assert!(
+                            !has_run || is_own,
+                            "{} was founded again",
+                            link.epoch().committee()
+                        );
                     }
-                    Err(Failure::Refused(Refusal::Interrupted)) if it.was_acknowledged => {
+                    Err(Failure::Refused(Refusal::Interrupted)) if it.acknowledged_in.is_some() => {
                         client.summary.add("runs", "lost_foundings_refused", 1)
                     }
                     _ => {}
