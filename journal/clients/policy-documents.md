@@ -43,3 +43,12 @@ The page's History reads each pinned committee's history for seven days, and kee
 | "From false To true", "2days", "URI malformed" | They are in words. The command line still prints `2days`, since it reads that back |
 | The console's link failed after Find | It linked to the search. It now links to the item that was found |
 | The console's search matches only the start of a name | Kept. A node pages names in order, so any other match reads every committee. The field and an empty result both say so |
+
+## What it cost, and what is left
+
+The page's WebAssembly grew from 6.8 to 7.5 MB before compression, mostly for the parser of TOML.
+
+- `decision trace` does not show the earlier decisions that had its reference. That needs the index of references to keep them.
+- The libraries cannot look up "Acme" in a policy, so `transfer` takes an address. Python has no review, and so does not put a transfer or a difference in words.
+- The wait of each member has no metric. `quorate_longest_open_seconds` has no label, so the alert does not name the committee.
+- V29 also asked the manual to say that the data of 0.1.0 waits for `--trust-disk`. We added nothing, since such data now goes through `cluster migrate --yes`, and the manual says that this gives the same word.
