@@ -38,25 +38,28 @@ def side_by_side(cores, jobs):
     for job, out in zip(jobs, outs, strict=True):
         words = r"overload: |expired (?=\d)|votes (?=\d)|finished (?=\d)|normal (?=\d)|ystander "
         short = re.sub(words + r"|lections |ag |refused (?=\d)|FAILS(?!.*promises).*", "", out)
-        print(f"{job}: {' '.join(short.split())[-110:]}", flush=True)
+        print(f"{job.replace(A, 'A').replace(K, 'K')}: {' '.join(short.split())[-110:]}", flush=True)
 
 
-A = "CAP=1.3"
+A = "CAP=1.3 DOUBLING=6"
+K = "KEEP=0.6 HARD=2.9"
 P = "TARGET=7 CROWD=1 UNREAD=0"
 C = " peak bursts"
 STAGES = [
     [(1, ["old capacity"] * 10)]
-    + [(1, ["old", "", A, P, f"{A} CROWD=1", f"{A} FULL=25", f"{A} DOUBLING=8", f"{A} STAY=1",
-            f"{A} DOUBLING=8 HEADROOM=1.1 FULL=25", f"{A} DOUBLING=8 DOWN=0.25"])],
-    [(1, ["old" + C, A + C, P + C, f"{A} CROWD=1" + C, f"{A} FULL=25" + C, "old BLIND=1",
-          f"{A} DOUBLING=8 BLIND=1", f"{A} DOUBLING=8 CROWD=1", f"{A} DOUBLING=8 CROWD=1 BEHIND=3",
-          f"{A} DOUBLING=8 FADING=1"])],
+    + [(1, ["old", "", A, P, f"{A} CROWD=1", f"{A} FULL=25", f"{A} {K}", f"{A} STAY=1",
+            f"{A} PIN=1", f"{A} {K} PIN=1"])],
+    [(1, ["old" + C, A + C, P + C, f"{A} CROWD=1" + C, f"{A} FULL=25" + C, f"{A} {K} FULL=25" + C,
+          "old BLIND=1", f"{A} {K} BLIND=1", f"{A} {K} CROWD=1", f"{A} {K} FULL=25"])],
     [(5, ["old capacity"] * 2)],
-    [(5, ["old", f"{A} DOUBLING=8"])],
-    [(5, [P, f"{A} DOUBLING=8 FULL=25"])],
-    [(1, ["old --tenants=3", f"{A} DOUBLING=8 --tenants=3", f"{A} DOUBLING=8 --shed",
-          f"{A} DOUBLING=8 FULL=25", f"{A} DOUBLING=8 FULL=15", f"{A} DOUBLING=8 STAY=1",
-          f"{A} DOUBLING=8 --explain", "DOUBLING=8"][:6] + ["DOUBLING=8", f"{A} DOUBLING=8 UP=0.3"])],
+    [(5, ["old", f"{A} {K}"])],
+    [(5, [P, f"{A} FULL=25 PIN=1"])],
+    [(1, ["old --tenants=3", f"{A} {K} --tenants=3", f"{A} FULL=25 PIN=1 --tenants=3",
+          f"{A} FULL=25 PIN=1", f"{A} {K} FULL=25 PIN=1", f"{A} FULL=25 STAY=1",
+          f"{A} FULL=25 PIN=1 CROWD=1", f"{A} FULL=15 PIN=1"]),
+     (1, ["old STAY=1", f"{A} FULL=25 PIN=1 DOWN=0.25", f"{A} FULL=25 PIN=1 HEADROOM=1.1",
+          f"{A} FULL=25 PIN=1 FADING=1", f"{A} FULL=25 PIN=1 BLIND=1", f"{A} FULL=25 PIN=1 --shed",
+          f"{A} FULL=25 CROWD=1", f"{A} FULL=25 CROWD=1 BEHIND=3 {K}", f"{P} PIN=1", "old PIN=1"])],
 ]  # fmt: skip
 stage = len(list(STATE.glob("stage*")))
 (STATE / f"stage{stage}").touch()
