@@ -24,30 +24,17 @@ import subprocess
 import tempfile
 import threading
 import tomllib
-from collections.abc import Iterator
-from contextlib import contextmanager
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 import http_load
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, confined
 
 WORKLOADS = Path(__file__).resolve().parent.parent / "workloads"
 RAMP_GROWTH, RAMP_SECONDS, RAMP_LONGEST_MS = 8 / 7, 22, 250
 
 Options = dict[str, str]
-
-
-@contextmanager
-def confined(cores: list[int]) -> Iterator[None]:
-    """Processes that start meanwhile inherit these cores."""
-    before = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cores)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, before)
 
 
 def ramped(text: str, start: str) -> str:

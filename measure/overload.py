@@ -18,7 +18,9 @@ retry until they are answered. These must hold:
 `peak` and `bursts` play those workloads scaled to 80% of the capacity, with clients that do not
 retry. No open may be turned away.
 
-A bystander opens 40 decisions a second beside every trial. The exit code is 1 if a trial fails.
+Three figures are only reported: the worst p99 of opens from 5 s after the overload, that of a
+bystander who opens 40 decisions a second, and the generators' lag. A lag of hundreds of ms shows
+that they were short of cores. Waits are in ms. The exit code is 1 if a trial fails.
 """
 
 import argparse
@@ -39,11 +41,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from compare import WORKLOADS, confined
+from local_cluster import confined
 
 Workload = dict[str, Any]
 Report = dict[str, Any]
 
+WORKLOADS = Path(__file__).resolve().parent.parent / "workloads"
 NODES = 5
 OVERLOAD_FROM_S, OVERLOAD_END_S, END_S = 10, 30, 50
 # The generators found their committees in this time.
@@ -83,7 +86,6 @@ class Run:
         return not any(it["violations"] for it in [*self.tenants, self.bystander])
 
     def lag_ms(self) -> float:
-        """If this is long, the generators were short of cores, and the run says little."""
         return max(float(it["generator"]["lag_p99_ms"]) for it in self.tenants)
 
 
@@ -215,6 +217,7 @@ class Rig:
         self.show("the bystander's opens", bystander[:END_S])
         figures = (
             f"expired {expired:.3f}% votes {votes:.0f} finished {finished:.0%} normal {normal}"
+            f" opens {max(run.waits('open')[OVERLOAD_END_S + 5 : END_S]):.0f}"
             f" bystander {max(bystander):.0f} elections {run.tenants[0]['elections']}"
             f" lag {run.lag_ms():.0f}"
         )

@@ -30,8 +30,8 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
-from compare import WORKLOADS, confined
-from local_cluster import LocalCluster
+from compare import WORKLOADS
+from local_cluster import LocalCluster, confined
 from recorder import Recorder
 
 TROUBLE_S, END_S, LEAD_S = 6, 15, 6
