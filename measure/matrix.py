@@ -13,20 +13,22 @@ STATE.mkdir(exist_ok=True)
 CORES = sorted(os.sched_getaffinity(0))
 
 
-def side_by_side(cores, jobs):
-    width, running = len(CORES) // len(jobs), []
-    for at, job in enumerate(jobs):
+def side_by_side(jobs):
+    first, running = 0, []
+    for job in jobs:
+        cores, width = (5, 16) if 'C=5' in job else (1, 3)
+        first += width
         words = job.split()
         env = os.environ | {"TMPDIR": "/dev/shm" if cores == 1 else "/var/tmp"}
         env |= dict(it.split("=") for it in words if it[0].isupper())
         flags = [it for it in words if it[0].islower() and it != "old" or it[0] == "-"]
         flags += [] if any(it[0].islower() for it in flags) else ["overload"]
         if "capacity" not in flags:
-            flags += ["--rate", (STATE / f"rate{cores}").read_text()]
-        own = ",".join(map(str, CORES[at * width : (at + 1) * width]))
+            flags += ["--rate", str(float((STATE / "rate1").read_text()) * (10 if cores == 5 else 1))]
+        own = ",".join(map(str, CORES[first - width : first]))
         command = ["timeout", "105", "taskset", "-c", own, sys.executable, "-B"]
         command += [str(Path(__file__).with_name("overload.py")), OLD if "old" in words else NEW]
-        command += [*flags, "--generator", NEW, "--cores", str(cores)]
+        command += [*flags, "--cores", str(cores)]
         out = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
         running.append(subprocess.Popen(command, env=env, text=True, **out))
     outs = [it.communicate()[0] for it in running]
@@ -37,31 +39,29 @@ def side_by_side(cores, jobs):
         return
     for job, out in zip(jobs, outs, strict=True):
         words = r"overload: |expired (?=\d)|votes (?=\d)|finished (?=\d)|normal (?=\d)|ystander "
-        short = re.sub(words + r"|lections |ag |refused (?=\d)|FAILS(?!.*promises).*", "", out)
-        print(f"{job.replace(A, 'A').replace(K, 'K')}: {' '.join(short.split())[-110:]}", flush=True)
+        short = re.sub(words + r"|pens (?=\d)|lections |ag |refused (?=\d)|FAILS(?!.*promises).*", "", out)
+        print(f"{job}: {' '.join(short.split())[-110:]}", flush=True)
 
 
-A = "CAP=1.3 DOUBLING=6"
-K = "KEEP=0.6 HARD=2.9"
-P = "TARGET=7 CROWD=1 UNREAD=0"
-C = " peak bursts"
+def rivals():
+    script = str(Path(__file__).with_name("troubles.py"))
+    for name, binary in ("old", OLD), ("new", NEW):
+        command = ["timeout", "45", sys.executable, "-B", script, binary, "rivals"]
+        done = subprocess.run(command, capture_output=True, text=True)
+        print(name, done.stdout.strip() or done.stderr[-200:], flush=True)
+
+
+T, L = "FULL=25 FIRST=50", "FULL=50 FIRST=100"
 STAGES = [
-    [(1, ["old capacity"] * 10)]
-    + [(1, ["old", "", A, P, f"{A} CROWD=1", f"{A} FULL=25", f"{A} {K}", f"{A} STAY=1",
-            f"{A} PIN=1", f"{A} {K} PIN=1"])],
-    [(1, ["old" + C, A + C, P + C, f"{A} CROWD=1" + C, f"{A} FULL=25" + C, f"{A} {K} FULL=25" + C,
-          "old BLIND=1", f"{A} {K} BLIND=1", f"{A} {K} CROWD=1", f"{A} {K} FULL=25"])],
-    [(5, ["old capacity"] * 2)],
-    [(5, ["old", f"{A} {K}"])],
-    [(5, [P, f"{A} FULL=25 PIN=1"])],
-    [(1, ["old --tenants=3", f"{A} {K} --tenants=3", f"{A} FULL=25 PIN=1 --tenants=3",
-          f"{A} FULL=25 PIN=1", f"{A} {K} FULL=25 PIN=1", f"{A} FULL=25 STAY=1",
-          f"{A} FULL=25 PIN=1 CROWD=1", f"{A} FULL=15 PIN=1"]),
-     (1, ["old STAY=1", f"{A} FULL=25 PIN=1 DOWN=0.25", f"{A} FULL=25 PIN=1 HEADROOM=1.1",
-          f"{A} FULL=25 PIN=1 FADING=1", f"{A} FULL=25 PIN=1 BLIND=1", f"{A} FULL=25 PIN=1 --shed",
-          f"{A} FULL=25 CROWD=1", f"{A} FULL=25 CROWD=1 BEHIND=3 {K}", f"{P} PIN=1", "old PIN=1"])],
+    [["old capacity"] * 10],
+    [["old", "", "", T, T, L, L, "FULL=25", "--tenants=3", "--shed"]],
+    [[it + " peak" for it in ["old", "old", "old", "", "", "", T, T, L, L]],
+     ["old C=5 peak", "C=5 peak"]],
+    [["old C=5", "C=5"]],
+    ["rivals"],
+    [[T + " C=5", "", T, T + " --tenants=3", "old --tenants=3", "peak bursts --tenants=3"]],
 ]  # fmt: skip
 stage = len(list(STATE.glob("stage*")))
 (STATE / f"stage{stage}").touch()
 for step in STAGES[stage] if stage < len(STAGES) else []:
-    side_by_side(*step)
+    rivals() if step == 'rivals' else side_by_side(step)

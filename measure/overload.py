@@ -51,6 +51,8 @@ NODES = 5
 OVERLOAD_FROM_S, OVERLOAD_END_S, END_S = 10, 30, 50
 # The generators found their committees in this time.
 LEAD_S = 5
+# They wait this long for answers after the load has ended.
+PATIENCE_S = 20
 PEAK_RATE, CALM_SHARE = 50_000, 0.8
 BYSTANDER: Workload = {
     "committees": 20,
@@ -166,6 +168,7 @@ class Rig:
                 load_file.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in load.items()))
                 cluster_file.write_text(files[name])
                 command = [self.generator, "bench", str(load_file), "--cluster", str(cluster_file)]
+                command += ["--patience", str(PATIENCE_S)]
                 command += ["--json", "--prefix", name, "--start-at", f"{start:.3f}", *more]
                 out, err = (
                     stack.enter_context((root / f"{name}.{it}").open("w")) for it in ("json", "err")

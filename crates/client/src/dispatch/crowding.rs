@@ -17,7 +17,7 @@ impl Crowding {
 
     /// What a client lets a leader bear. Clients differ, so that only as many leave as must.
     pub fn tolerance() -> Self {
-        Self(rand::random_range(25..45) + 100 * u32::from(std::env::var_os("STAY").is_some()))
+        Self(rand::random_range(25..45))
     }
 
     pub fn is_starved(self) -> bool {
