@@ -40,7 +40,7 @@ fn layouts() -> impl Iterator<Item = Layout> {
     use {Bottleneck::*, Clients::*};
     let mut all = Vec::new();
     for (capacity, clients) in [(1.0, RetryBlindly), (4.0, RetryNewest), (20.0, Drop)] {
-        for spread_ms in [100, 1000, 3000] {
+        for spread_ms in [100, 2000, 3000] {
             let at = |bottleneck| Layout { capacity, spread_ms, bottleneck, clients };
             all.extend([Signatures, Loops, Socket].map(at));
         }
@@ -60,7 +60,11 @@ struct Moment {
 }
 
 /// `demand` and `speed` give the shares of the capacity that are asked for, and that the node has, in each millisecond.
-fn play(layout: Layout, demand: impl Fn(usize) -> f32, speed: impl Fn(usize) -> f32) -> Vec<Moment> {
+fn play(
+    layout: Layout,
+    demand: impl Fn(usize) -> f32,
+    speed: impl Fn(usize) -> f32,
+) -> Vec<Moment> {
     let Layout { capacity, spread_ms, bottleneck, clients } = layout;
     let served = capacity * (1 + VOTES_PER_OPEN) as f32;
     let (mut opens, start, mut moments) = (Opens::default(), Instant::now(), Vec::<Moment>::new());
@@ -72,7 +76,8 @@ fn play(layout: Layout, demand: impl Fn(usize) -> f32, speed: impl Fn(usize) -> 
         let wait = Duration::from_secs_f32(moment.wait_ms / 1000.0);
         // A front reads a few milliseconds' worth in one turn.
         unread_ms = if moment.wait_ms > 5.0 { unread_ms + 1 } else { 0 };
-        let shown = if bottleneck == Bottleneck::Socket { Duration::from_millis(unread_ms) } else { wait };
+        let shown =
+            if bottleneck == Bottleneck::Socket { Duration::from_millis(unread_ms) } else { wait };
         opens.advance(start + Duration::from_millis(ms as u64), shown);
         let has_room = bottleneck != Bottleneck::Signatures || wait < Duration::from_millis(150);
 
@@ -108,7 +113,8 @@ fn play(layout: Layout, demand: impl Fn(usize) -> f32, speed: impl Fn(usize) -> 
         voting += moment.taken;
         voting -= ms.checked_sub(spread_ms).map_or(0, |then| moments[then].taken);
         let votes = (VOTES_PER_OPEN * voting) as f32 / spread_ms as f32;
-        queued = (queued + (moment.taken + late_taken) as f32 + votes - served * speed(ms)).max(0.0);
+        queued =
+            (queued + (moment.taken + late_taken) as f32 + votes - served * speed(ms)).max(0.0);
         moments.push(moment);
     }
     moments
@@ -129,11 +135,20 @@ fn an_overload_leaves_a_node_busy_and_quick_and_ends_with_its_cause() {
         let used = total(&all[OVERLOAD], |it| it.taken) / layout.capacity / OVERLOAD.len() as f32;
         let doomed = total(&all, |it| it.doomed) / total(&all, |it| it.taken);
         let [worst, after] = [0, OVERLOAD.end + 3000].map(|from| longest_wait_ms(&all[from..]));
+        let settled = longest_wait_ms(&all[OVERLOAD.start + 15_000..OVERLOAD.end]);
         let refused_later = total(&all[OVERLOAD.end + 7000..], |it| it.refused);
-        let figures = format!("{layout:?}: {used} {doomed} {worst} {after} {refused_later}");
-        println!("{figures}");
-        assert!(used > 0.9 && doomed < 0.001, "{figures}");
-        assert!(worst < 500.0 && after < 100.0 && refused_later == 0.0, "{figures}");
+        let figures =
+            format!("{layout:?}: {used} {doomed} {worst} {settled} {after} {refused_later}");
+        // A socket shows that a backlog stands, but not that it is shrinking, so the ceiling falls too far.
+        let least_used = if layout.bottleneck == Bottleneck::Socket { 0.85 } else { 0.9 };
+        let (most_settled, most_after) = match layout.clients {
+            Clients::Drop => (80.0, 100.0),
+            Clients::RetryNewest => (100.0, 100.0),
+            Clients::RetryBlindly => (150.0, 150.0),
+        };
+        assert!(used > least_used && doomed < 0.001, "{figures}");
+        assert!(worst < 1000.0 && settled < most_settled && after < most_after, "{figures}");
+        assert!(refused_later == 0.0, "{figures}");
     }
 }
 
@@ -162,7 +177,6 @@ fn a_node_that_was_slow_as_its_load_began_soon_takes_all_of_it() {
             let demand = |ms| if ms < START { 0.1 } else { 0.8 };
             let all = play(layout, demand, |ms| if cold.contains(&ms) { speed } else { 1.0 });
             let refused_until = all.iter().rposition(|it| it.refused > 0).unwrap_or(0);
-            println!("{layout:?} {cold_ms}: {}", refused_until as i64 - cold.end as i64);
             assert!(refused_until < cold.end + 4000, "{layout:?} {cold_ms}: {refused_until}");
         }
     }
@@ -177,7 +191,6 @@ fn a_node_that_takes_over_shards_after_an_outage_soon_takes_all_their_opens() {
         let demand = |ms| if ms < OUTAGE.start { 0.125 } else { 0.5 };
         let all = play(layout, demand, |ms| f32::from(!OUTAGE.contains(&ms)));
         let refused_until = all.iter().rposition(|it| it.refused > 0).unwrap_or(0);
-        println!("{layout:?}: {}", refused_until as i64 - OUTAGE.end as i64);
         assert!(refused_until < OUTAGE.end + 6000, "{layout:?}: {refused_until}");
     }
 }

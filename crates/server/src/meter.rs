@@ -355,3 +355,30 @@ impl HttpBody for Response {
         self.body.size_hint()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{account::Pool, room::Yields};
+
+    #[tokio::test]
+    async fn input_counts_as_unread_from_the_first_turn_that_left_some_until_one_leaves_none() {
+        let room = Room::new(Pool::Buffers, Yields::Largest, u32::MAX);
+        let meter = Meter::new(room.enter(None), &room);
+        let turns = async {
+            let mut seen = Vec::new();
+            for reads_all_it_may in [false, true, true, false, false] {
+                seen.push(meter.lock().behind_since);
+                let later = Instant::now() + SLICE;
+                let is_behind = Connection::current().unread_for(later) >= SLICE;
+                assert_eq!(is_behind, meter.lock().behind_since.is_some());
+                meter.note_read(if reads_all_it_may { meter.may_read() } else { 1 }, 0);
+                tokio::task::yield_now().await;
+            }
+            seen
+        };
+        let seen = meter.clone().count(turns).await;
+        assert!(seen[2].is_some());
+        assert_eq!(seen, [None, None, seen[2], seen[2], None]);
+    }
+}
