@@ -91,3 +91,65 @@ The table of promises and the threat model are no narrower. S gains the balancer
 | The oldest outcome of an old archive | It holds. Both executions tell of a gap with the same cause |
 | A node that cannot write its list | It is a choice, which lets a full disk start, and 0.9.0 noticed less. No test shows both executions |
 | An old founding after a rollback to level 7 | It holds by argument, since such a fleet must take the foundings of 0.9.0. No test shows both executions |
+
+## A later reading
+
+Another model, which wrote none of these changes, read the difference from `d6753410` to `bf40dc5d`. It had under a quarter of an hour, and built and ran nothing, so every verdict comes from reading.
+It did not read the changes to the Python and TypeScript tests, `api/tests/wire.rs`, the simulator's `configs.rs`, `process.rs`, `scenario.rs` and `world.rs`, the code of M91's fix, or the new tests of the gate and the shelf. `crates/flow` had no change.
+
+Four rows and a remainder of C7 are back in the known issues. One test of a flood and three judges have holes, and none of those is closed yet.
+
+### Tests
+
+| Test | Verdict |
+|---|---|
+| The expected failures of V31, B23 and C7 | They pass with their schedules and assertions unchanged |
+| T14, in `revoked_votes.rs`, `clearance.rs` and `named_rules.rs` | As strict. The honest decision must be paid, and the other must still be approved and held, now at its deadline and through a power cut. The evaluator predicts each deferral, so no honest vote can be deferred unseen there |
+| M96's test of the history | Stricter. The same story now demands the hold, where it demanded a list |
+| M111's expected failure | **Its own schedule still holds the committee,** and a test now demands that. It is accepted as past the bounds, below |
+| `forwarded_polls_keep_no_other_request_from_its_leader` | **It gave way.** It demanded 200,000 polls on node 0, which is all that its table takes. It now allows 999 of them to be elsewhere, so the last request may find a free place without having to take a poll's. It still catches copies that take places (M117), but may no longer show M8. To mend it, send more polls until node 0 has exactly 200,000 |
+| `a_history_is_copied_from_a_node_that_has_led_its_shard_and_left_it` | Accepted, although its timing changed. It tries up to 40 pauses, but only to set its scene, and the first scene must pass every old assertion. The pauses at which the stand-in does not win lose the history, which the open finds list |
+| The witnesses' two tests of cost | **Their limits were doubled,** which is the stated price of V31's second wave. They inject no fault. The count of packets keeps its old limit at level 7, but the time of a lone rotation does not, and should |
+| The deposed leader's tail, in `lineage.rs` | It covers less. The list must still have the item, but nothing there limits how far back it begins |
+| The mounts, the floor, the random forks and `unmarked.rs` | Stricter |
+| Prometheus | As strict for nodes. The daemons' new alerts are left out, so this test does not show that their metrics exist |
+
+### Judges
+
+| Change | Verdict |
+|---|---|
+| The checker learns of stoppers, and of edits that yield to a revocation | Accepted. Each new excuse needs a stopper or a change of policy, so old histories are judged as before |
+| `wiped.rs` hides the refusal of a founding with no stamp | **It is wider than its reason.** It asks for neither a loss nor level 8, and the checker sees no answer at all. So R is not judged for that founding. A shard that always refused would still fail, since every committee must come to life. The checker should see the refusal, and allow it only after a loss or the upgrade |
+| A founding with no stamp may first be seen in generation 0 (seed 669) | Accepted. The old rule was wrong, since a read can overtake a founding. A stamped founding, a later generation and an earlier acknowledgement in another generation all still fail. It misses only a founding whose every acknowledgement was lost, and which is replayed in generation 0 of a wiped shard. The thief also sends an unstamped founding only once after stamps begin, so later losses do not try it |
+| The independent check moves past a deferred vote | **It is a hole.** It goes by the words of the answer, so a service that deferred an honest vote would not be faulted for that. It should demand an approval, by a key whose revocation was sent before that answer |
+| The bench no longer counts a wait for an answer as its own lag | Accepted. Waits are still measured from when a request was due, so no figure of the cluster gets better. But the clock restarts when the lane handles the answer, so a lane that is slow to read its answers is not charged for that. Fewer runs are void than with the old bench |
+| The bench has more lanes under faults | Accepted. The offered load is the same, but batches are smaller, so compare two builds with one generator or the same `--threads` |
+
+### Promises
+
+The table of promises and the threat model only gain the gate.
+
+| Entry | Verdict |
+|---|---|
+| A guess of level 7 stays (M111) | Accepted, since it errs toward holding, and three kinds of erasure are tested. The tests compare only what is served, so that the ledgers are alike rests on argument. Its own journal says that the rule is a little wider than the pair |
+| A revocation whose proposal is gone holds nothing (M96) | **Not proved, and a thief can be paid.** The first reader's condition was not met, since the ledgers are not compared. The harmless execution needs a committee that has lost its quorum to rotate, and the tested one has not, so a hold would cost it one pardon. The pair above chooses to hold in the same doubt. The row is back, with the time before the search ends |
+| The kept timeline ended before it had recorded its hashes (M13) | It holds as before. Some gap must exist, and a kept timeline that runs on now saves that minute |
+| A shard with over 128 outcomes a minute (M13) | **It calls itself a choice,** so a design could fix it. The price may be right, but 0.9.0 kept that second after a plain copy. The row is back |
+| A fork from before level 8 (M13) | Both executions run, which shows that they get one answer. **Its last sentence, that earlier decisions can be hidden, has no execution,** and the test asserts that they are kept. The approval that stands is also a choice of the unsafe side. The row is back |
+| A log that nobody gives up (M13) | It holds. Both executions run, and an ordinary rollback must keep the approval. The test compares outcomes and not disks |
+| A copy wins over an original that only took decisions (V31) | **The promise has a new exception in place of the known issue.** Some window must exist for approvals, but the minute is a choice, and so are the ten seconds after a withdrawal. The row is back for that remainder |
+| Founding again after a rollback to level 7 | It holds by the same argument, and still has no test of both executions. It now also covers what upgraded nodes found at level 7. That is no worse than 0.9.0, and it prevents a wrong payment that needed no fault |
+| A payer that kills its keeper (C7) | **Not proved.** No execution or test has it, and the journal names a cgroup as untried. It takes intent, and such a process could as well hand its transfer on, so it is listed under what other fixes leave |
+| An export's `--until` (M91), and a migration on old copies (E8) | Both are wider promises than before. E8 has two new tests on real processes |
+
+### The check of old signatures
+
+I attacked `844eb58b` on paper, and found no way to get a false signature into a certificate.
+
+| Attack | Result |
+|---|---|
+| A foreign entry has another decision's vote under the same serial and seat | The message is built from this decision's id, epoch and choice, so it fails |
+| It has another open in the same place | The body must hash to the decision's id, and then its signature is verified |
+| A reader stops each leader in turn by asking for such a certificate | The answer is `busy` and counts as a failed read. It does not stop the node |
+| **It has the same true vote, logged at another time,** as a copied fleet's log could | The signature passes, and the entry's date goes into `voted_ms`, which the node's receipt signs. So B23's row no longer says that no certificate is made from such an entry |
+| An inbox takes an open from a recent entry | That path skips the check. It needs a node that has just applied the foreign entry, which B23's row covers, and the body is still bound by its id |
