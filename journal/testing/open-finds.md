@@ -19,6 +19,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ## Seen, but with no test
 
+- [`--give-up-timeline --roster-from` takes a list of the abandoned side](trying-the-kept-list.md). The node then refuses a peer that only that side had removed, while the status says `healthy`.
 - [A time lock leaves T14 open](copies-stops-and-keepers-on-real-processes.md#a-time-lock-leaves-t14-open). In a 2-of-3 with a lock, let Alice approve a decision, run `key revoke` on Carol's key, and approve with that key while the revocation waits. The vote counts at once, Bob's is refused, and the approval is held for ever.
 - An old copy that is unpacked over a node's data [still counts in four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk), by reading. No seed draws an unpacking.
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.
@@ -62,7 +63,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - The probe, through a balancer, of an old node that is cut off but alive.
 - `--give-up-timeline` during the upgrade, a shard's loss in a partial pardon, and a power cut while the index of references is made anew.
 - No seed draws a shard with no room for proposals. M93's rule was not measured for false alarms, and the floods that found M60 were not measured again.
-- No tester has run the fixes of M81, M103, M106, M107, M110, M116, M120, M125, M126, the rest of M77, or the last mends of E22 and M102. Those of M8, M58, M67, M90 and M93 ran only under related faults. Testers found regressions in many other fixes, so expect some here.
+- No tester has run the fixes of M81, M103, M106, M107, M110, M116, M120, M125, M126, the rest of M77, or the last mend of E22. Those of M8, M58, M67, M90 and M93 ran only under related faults. Testers found regressions in many other fixes, so expect some here.
 
 ## Checks that the release still needs
 

@@ -16,16 +16,19 @@ Losses and wrong answers come before any work on speed.
 | Stamps at level 7 (T1) | [Mended](../consensus/stamps-at-level-7.md), but for a shard that has lost data and has a leader of 0.9.0 | Decide whether foundings on such a shard may wait for `finish-upgrade`, which would close it |
 | Lists after resumed machines | The overwritten tail is [mended](../storage/bugs/d2-snapshots-reuse-outcome-numbers.md#the-settled-date-is-no-longer-trusted). A sibling with no election is a known issue (D2) | Put the last open into the bookmark |
 
-## Two regressions that are not traced
+## Speed against 0.9.0
 
-[The measurements](../speed/what-the-fixes-of-level-8-cost.md) are of `51b80746`, before the three fixes of dozing and lists that followed.
+The two suspected regressions [were not regressions](../speed/recovery-between-faults.md), and the run under faults now approves 99.95%. That entry has two leads for the work on storms.
 
-- **Under faults, level 8 approved 98.82%, 98.67% and 99.89%,** where 0.9.0 approved at least 99.94%. The goal is over 99%. No promise was broken. One guess is that a rollback of over a minute now ends in a salvage. Repeat the run with `--history` and `--keep-logs`.
-- **In `rivals.toml`, 6,666 to 7,157 proposals executed,** where 0.9.0 had 7,214 to 7,435. The figure was exactly 6,666 twice, which suggests a limit. Bisect on it.
+The peak and the peak with signers were [last compared](../speed/what-the-fixes-of-level-8-cost.md) at `51b80746`, so the cost of policies, stops and all that followed is unknown. Run this on a quiet machine next:
+
+```sh
+python measure/loads.py OLD NEW --loads peak signers rivals --rounds 3
+```
 
 ## Checks that have not been made
 
-- No tester has run the cures of D2, M102, M104 or B13 on real processes. E33's trial could not confirm that its order had been stored. No seed draws the verdict `mixed` on a data directory.
+- No tester has run the cures of D2, M104 or B13 on real processes. E33's trial could not confirm that its order had been stored. No seed draws the verdict `mixed` on a data directory.
 - No second reader has seen B11's two executions, the change to B13's test, or the tests' relay, which now passes the client's headers on.
 - A repeated backup rereads only part of the earlier one, so rot in 36 TB can hide for 25 days. That is narrower than in 0.9.0, and needs a second opinion.
 - The planted bugs last ran in full at `960d6e64`, where 132 of 132 tests caught theirs. Five later ones have never run, and no seed catches `roll-deleted-early`. Ten crates depend on the macro without using it.
