@@ -15,7 +15,6 @@ mod round;
 mod scrub;
 mod work;
 
-pub(crate) use reads::tick as tend_shelf_readers;
 pub(super) use reads::{View, await_entry};
 pub(crate) use round::ShelfMessage;
 pub(crate) use work::{ShelfDone, ShelfJob};
@@ -45,7 +44,7 @@ pub(crate) struct NodeShelf {
     pub shelf: Option<Arc<Shelf>>,
     pub counts: Counts,
     packing_jobs: usize,
-    is_scrubbing: bool,
+    scrub_turns: scrub::Turns,
     readers: reads::Readers,
     /// The last failure, and when it came.
     trouble: Option<(String, u64)>,
@@ -102,6 +101,18 @@ impl Host {
         let (terms, shelf) = (self.witness.roster().shelf()?, self.shelf.shelf.as_ref()?);
         let has_stores = terms.stores.iter().all(|name| shelf.names().any(|it| it == *name));
         (has_stores && shelf.key_hash() == terms.key_hash).then_some(shelf)
+    }
+
+    /// A drill shares its stores with the live fleet, and must write nothing there.
+    fn may_be_a_drill(&self) -> bool {
+        let context = self.context();
+        context.is_restored && !context.has_closed_proving
+    }
+
+    /// Call this at each tick, before the shards have theirs.
+    pub fn tend_shelf(&mut self) {
+        self.shelf.scrub_turns.tick();
+        reads::tick(self);
     }
 
     /// Whether the fleet has ordered a shelf that this node's configuration does not match.
@@ -201,7 +212,7 @@ pub(crate) fn finish_shelf_job(host: &mut Host, shards: &mut Shards, done: Shelf
             shard.into_iter().for_each(|it| it.finish_duty(host, asker, ask, pack));
         }
         work::Outcome::Scrubbed(step) => {
-            host.shelf.is_scrubbing = false;
+            host.shelf.scrub_turns.is_taken = false;
             host.shelf.counts.scrubbed_bytes += step.bytes;
             host.shelf.counts.mended += step.mended;
             shard.into_iter().for_each(|it| it.shelf.scrubber.finish(host.clock(), &step));

@@ -99,7 +99,7 @@ pub(super) fn finish(host: &mut Host, reader: u64, may_go_on: bool) {
 }
 
 /// Answers those whose time has run out.
-pub(crate) fn tick(host: &mut Host) {
+pub(super) fn tick(host: &mut Host) {
     let (now, readers) = (host.clock(), &mut host.shelf.readers);
     if now >= readers.forgets_at {
         readers.forgets_at = now + LOSS_BELIEVED_MS;

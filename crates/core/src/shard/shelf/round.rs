@@ -84,8 +84,7 @@ impl Rounds {
 impl Shard {
     pub(super) fn lead_rounds(&mut self, host: &mut Host) {
         let (now, term, gap_ms) = (host.clock(), self.raft().term(), gap_ms(host));
-        // A drill shares its stores with the live fleet, and must leave nothing there.
-        if host.witness.roster().shelf().is_none() || !self.serves() || self.takes_proofs() {
+        if host.witness.roster().shelf().is_none() || !self.serves() || host.may_be_a_drill() {
             self.shelf.rounds = Rounds::default();
             return;
         }

@@ -26,6 +26,29 @@ pub(super) struct Scrubber {
     hurries_for: u64,
 }
 
+/// A node checks one pack at a time, and the shard that has been due longest goes first.
+#[derive(Default)]
+pub(super) struct Turns {
+    pub is_taken: bool,
+    /// Since when the longest waiter has been due, as of the last tick and of this one.
+    longest: [Option<u64>; 2],
+}
+
+impl Turns {
+    pub fn tick(&mut self) {
+        self.longest = [self.longest[1], None];
+    }
+
+    fn take(&mut self, due_at: u64) -> bool {
+        let may_go = !self.is_taken && self.longest[0].is_none_or(|it| due_at <= it);
+        match may_go {
+            true => self.is_taken = true,
+            false => self.longest[1] = Some(self.longest[1].map_or(due_at, |it| it.min(due_at))),
+        }
+        may_go
+    }
+}
+
 /// What came of one pack.
 #[derive(Default)]
 pub(super) struct Step {
@@ -53,8 +76,8 @@ impl Shard {
     pub(super) fn scrub_shelf(&mut self, host: &mut Host) {
         let (group, now, shelving) = (self.group(), host.clock(), self.replica.state().shelving());
         let (list, kept_from) = (&shelving.list, shelving.kept_from);
-        let is_due = now >= self.shelf.scrubber.due_at && !host.shelf.is_scrubbing;
-        if !is_due || list.last() < kept_from.max(1) || !self.serves() || self.takes_proofs() {
+        let is_due = now >= self.shelf.scrubber.due_at;
+        if !is_due || list.last() < kept_from.max(1) || !self.serves() || host.may_be_a_drill() {
             return;
         }
         let (Some(shelf), Some(terms)) =
@@ -62,10 +85,12 @@ impl Shard {
         else {
             return;
         };
+        if !host.shelf.scrub_turns.take(self.shelf.scrubber.due_at) {
+            return;
+        }
         let gap_ms = LONGEST_GAP_MS.min(terms.window_ms * WINDOWS_PER_PASS / list.packs());
         let scrubber = &mut self.shelf.scrubber;
-        (scrubber.due_at, scrubber.packs, host.shelf.is_scrubbing) =
-            (now + gap_ms, list.packs(), true);
+        (scrubber.due_at, scrubber.packs) = (now + gap_ms, list.packs());
         let next = scrubber.next.unwrap_or_else(|| host.rng.random_range(kept_from..=list.last()));
         let from = if next > list.last() { kept_from } else { next.max(kept_from) };
         let work = Work::Scrub { from, log: host.disk.store.snapshot(group.id()) };
