@@ -266,6 +266,24 @@ tests:
           - { labels: '{alertname="QuorateDecisionWaiting"}', value: 1 }
       - { expr: *firing, eval_time: 75m, exp_samples: [] }
 
+  - name: the shelf is well, and then fails in each way
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x40 }
+      - { series: 'quorate_shelf_unconfigured{instance="a"}', values: 0x10 1x29 }
+      - { series: 'quorate_shelf_lag_seconds{instance="a"}', values: 30x10 4000x29 }
+      - { series: 'quorate_shelf_copies_mended{instance="a"}', values: 0x10 2x29 }
+      - { series: 'quorate_shelf_losses_found{instance="a"}', values: 0x10 1x29 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="QuorateShelfUnconfigured"}', value: 1 }
+          - { labels: '{alertname="QuorateShelfLags"}', value: 1 }
+          - { labels: '{alertname="QuorateShelfMended"}', value: 1 }
+          - { labels: '{alertname="QuorateShelfPackLost"}', value: 1 }
+
   - name: signers and executors are well, and then each fails in its own way
     interval: 1m
     input_series:

@@ -148,6 +148,31 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches no good copy of a damaged record. Wipe no disk, and start any node that is down."
 
+      - alert: QuorateShelfUnconfigured
+        expr: quorate_shelf_unconfigured > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The shelf_file of {{ $labels.instance }} lacks the fleet's key or one of its stores."
+
+      - alert: QuorateShelfLags
+        expr: quorate_shelf_lag_seconds > 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "A shard led by {{ $labels.instance }} moves nothing to the shelf, so the disks fill. See `quorate fleet shelf status`."
+
+      - alert: QuorateShelfMended
+        expr: increase(quorate_shelf_copies_mended[1d]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found packs missing or altered in one store, and put them again. Its log names the store."
+
+      - alert: QuorateShelfPackLost
+        expr: increase(quorate_shelf_losses_found[1d]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} finds a pack in no store. Bring back earlier versions of the stores' objects."
+
       - alert: QuorateHistoryLost
         expr: quorate_histories_lost > 0
         labels: { severity: critical }

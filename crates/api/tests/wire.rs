@@ -213,6 +213,15 @@ impl Samples {
             order(Order::WriteOffByKey { nodes: nodes(), keys: vec![self.node().key] }),
             order(Order::RaiseLevel { level: self.any() }),
             order(Order::CloseProving {}),
+            order(Order::SetShelf {
+                from_version: self.any(),
+                shelf: quorate_protocol::fleet::ShelfTerms {
+                    stores: vec![committee],
+                    key_hash: Hash::of(b"it"),
+                    window_ms: self.any(),
+                    has_one_store: true,
+                },
+            }),
             order(Order::Revive { nodes: vec![self.node()], replaces: vec![self.node().key] }),
             order(Order::AllowFatalZone { from_version: self.any(), change: Hash::of(b"it") }),
             order(Order::Drain { nodes: nodes(), made_ms: self.any(), until_ms: self.any() }),

@@ -231,6 +231,15 @@ fn messages() {
         Order::Drain { nodes: vec![3, 9], made_ms: 1_800_000_000_000, until_ms: 1_800_007_200_000 },
         Order::RaiseLevel { level: 7 },
         Order::WriteOffByKey { nodes: vec![1, 2], keys: vec![node().key] },
+        Order::SetShelf {
+            from_version: 4,
+            shelf: quorate_protocol::fleet::ShelfTerms {
+                stores: vec![name("east"), name("vault")],
+                key_hash: secret("shelf"),
+                window_ms: 604_800_000,
+                has_one_store: false,
+            },
+        },
     ]
     .map(|order| {
         let (epoch_hash, deadline_ms) = (trust().fleet_genesis, TERMS.deadline_ms);

@@ -1,0 +1,153 @@
+//! A fleet with a shelf, from its order to a restore and the deletion of what has expired.
+
+use crate::backup::{RESTORED, Stopper, approve};
+use crate::desk::{Desk, treasury};
+use quorate_client::ClusterFile;
+use quorate_cluster::reserve_ports;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
+
+const AS_FLEET: &str = "-k net/fleet/operator.key --yes --timeout 60s";
+
+fn directory(name: &str) -> String {
+    format!("[stores.{name}]\nkind = 'directory'\npath = '{name}'\n")
+}
+
+fn total(desk: &Desk, metric: &str) -> f64 {
+    let of_node = |address: &str| {
+        let (mut page, mut node) = (String::new(), TcpStream::connect(address).unwrap());
+        node.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+        node.read_to_string(&mut page).unwrap();
+        let value = page.lines().find_map(|it| it.strip_prefix(metric)?.strip_prefix(' '));
+        assert!(page.starts_with("HTTP/1.0 200"), "{page}");
+        // A node that is starting shows none of its figures yet.
+        value.map_or(0.0, |it| it.parse().unwrap())
+    };
+    let file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    file.nodes.iter().map(|it| of_node(&it.address)).sum()
+}
+
+/// Keeps logging large payloads, since entries leave a node only with its checkpoints.
+#[track_caller]
+fn work_until(desk: &Desk, mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(400);
+    while !is_done() {
+        assert!(Instant::now() < deadline, "{}", desk.run("quorate fleet shelf status").1);
+        desk.ok("for _ in 1 2 3 4 5 6; do quorate decision open treasury --file large --approve -k alice.key -k bob.key -y --timeout 60s; done");
+        std::thread::sleep(Duration::from_millis(300));
+    }
+}
+
+fn restart(desk: &Desk) {
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+}
+
+/// `first` is the store `a`. The store `b` is a directory.
+fn live_with_a_shelf(desk: &Desk, first: &str) {
+    desk.write("large", [b'x'; 120_000]);
+    desk.write("shelf.toml", format!("key_file = 'shelf.key'\n{first}"));
+    desk.ok("mkdir b && quorate fleet shelf new-key --out shelf.key");
+    desk.exits(1, "quorate fleet shelf new-key --out shelf.key", "exists");
+    let order = format!("quorate fleet shelf order --window 2s {AS_FLEET}");
+    desk.exits(1, &order, "--one-store");
+    desk.write("shelf.toml", desk.read("shelf.toml") + &directory("b"));
+    desk.ok(&order);
+    while !desk.ok("quorate fleet shelf status --timeout 60s").contains("`shelf_file` lacks") {}
+    desk.ok("for file in net/nodes/*/node.toml; do sed -i \"1i shelf_file = '../../../shelf.toml'\" $file; done");
+    restart(desk);
+
+    let old = approve(desk, "--timeout 60s");
+    desk.ok("quorate fleet backup --out backup --timeout 60s");
+    let certify = |options: &str| {
+        desk.ok(&format!(
+            "quorate decision certificate treasury {old} --timeout 60s {options} > old.json"
+        ));
+        desk.ok(&format!(
+            "rm -f chain.json && quorate committee history treasury --out chain.json --timeout 60s {options}"
+        ));
+        desk.ok(&format!("quorate verify chain.json old.json {options}"));
+    };
+    work_until(desk, || {
+        certify("");
+        total(desk, "quorate_shelf_fetches") > 0.0
+    });
+    assert_eq!(desk.run("grep -rl xxxxxxxxxxxxxxxx b").1, "", "the packs are encrypted");
+    desk.ok(
+        "quorate audit export treasury --out all.json --timeout 60s && quorate verify all.json",
+    );
+
+    desk.ok("quorate fleet backup --out backup --timeout 60s && quorate fleet shelf verify --backup backup");
+    desk.ok("rm -r b/*");
+    restart(desk);
+    certify("");
+    desk.exits(1, "quorate fleet shelf verify --backup backup", "has no label");
+    desk.ok("quorate fleet shelf label --timeout 60s");
+    work_until(desk, || desk.run("quorate fleet shelf verify --backup backup").0 == 0);
+
+    let restore = "quorate cluster restore --from backup --dir restored";
+    desk.exits(1, restore, "--shelf");
+    let drill = Stopper(desk, "restored");
+    desk.ok(&format!("{restore} --shelf shelf.toml && quorate cluster up --dir restored"));
+    certify(RESTORED);
+    desk.ok(&format!("quorate fleet backup --out drill --timeout 60s {RESTORED}"));
+    desk.exits(1, "quorate fleet shelf prune --backup drill --delete", "may be a drill");
+    drop(drill);
+
+    let prune = |options: &str| {
+        desk.json(&format!("quorate fleet shelf prune --backup backup {options}"))["packs"].clone()
+    };
+    assert_eq!(prune("--delete"), 0);
+    desk.ok(&format!("quorate fleet retention 10s {AS_FLEET}"));
+    work_until(desk, || {
+        desk.ok("quorate fleet backup --out backup --timeout 60s");
+        prune("") != 0
+    });
+    assert_eq!(prune(""), prune("--delete"));
+    assert_eq!(prune(""), 0);
+    desk.ok("quorate fleet shelf verify --backup backup");
+}
+
+#[test]
+fn old_certificates_come_from_two_directories() {
+    let desk = treasury("--nodes 3 --shards 2");
+    desk.ok("mkdir a");
+    live_with_a_shelf(&desk, &directory("a"));
+}
+
+struct Server(Child);
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+#[ignore = "it needs MinIO, so `.ci/shelf` runs it"]
+fn old_certificates_come_from_minio() {
+    let desk = treasury("--nodes 3 --shards 2");
+    let [api, console] = reserve_ports(2).unwrap()[..] else { unreachable!() };
+    let mut minio = desk.shell(&format!(
+        "exec minio server objects --address 127.0.0.1:{api} --console-address 127.0.0.1:{console}"
+    ));
+    minio.env("HOME", desk.path("")).envs([
+        ("MINIO_ROOT_USER", "nodes"),
+        ("MINIO_ROOT_PASSWORD", "a-test-secret"),
+        ("MINIO_UPDATE", "off"),
+        ("MINIO_BROWSER", "off"),
+    ]);
+    let _server = Server(minio.stdout(Stdio::null()).spawn().unwrap());
+    let endpoint = format!("http://127.0.0.1:{api}");
+    desk.ok(&format!(
+        "curl --fail --silent --show-error --retry 120 --retry-delay 1 --retry-all-errors --request PUT \
+         --aws-sigv4 aws:amz:us-east-1:s3 --user nodes:a-test-secret {endpoint}/history"
+    ));
+    desk.write("a.secret", "a-test-secret\n");
+    let store = format!(
+        "[stores.a]\nkind = 's3'\nendpoint = '{endpoint}'\nbucket = 'history'\nregion = 'us-east-1'\n\
+         access_key_id = 'nodes'\nsecret_file = 'a.secret'\n"
+    );
+    live_with_a_shelf(&desk, &store);
+}
