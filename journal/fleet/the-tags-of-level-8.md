@@ -34,10 +34,10 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | Ledger record | 14 | `HoldsRecorded` | `RECORDED_HOLDS` |
 | Ledger record | 15 | `Outcomes` | The log's first entry of level 8 |
 | Ledger record | 16 | `Salvaged` | The log's first entry of level 8 |
-| A shard's command | The last | `RecordHolds`, `RecordOutcomes`, `Searched` | As their records |
+| A shard's command | The last | `RecordHolds`, `RecordOutcomes`, `Searched`, `Shelved` | As their records |
 | `Reply`, between nodes | The last | `InHold` | The log's first entry of level 8 |
 | A piece of a salvage | The last | `Witnessed::Hold`, `Witnessed::EveryHold` | `RECORDED_HOLDS` |
-| `v8::Added` | In this order | `holds`, `recording`, `event_hashes`, `deferred`, `unsearched` | |
+| `v8::Added` | In this order | `holds`, `recording`, `event_hashes`, `deferred`, `unsearched`, `shelving` | |
 | A vote's effect | The weight 0 | A revoked key's approval that waits for the deadline. `v8::Added` lists those in `deferred` | The log's first entry of level 8 |
 | A witness's directory | A tail, written only if it is not empty | The newest hold of each committee, and the newest record of outcomes | |
 | Order | 13 in signed bytes | `Intent`, which no client can send (E33) | `AGREED_GIVE_UPS` |
@@ -45,6 +45,10 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | An epoch in a ledger record, in place of `frozen` | 6 | The same as 5, then an optional hash and a list of names | `GOVERNED_PAYMENTS` |
 | A signature's envelope, and a signing tag | Part `04`, and `quorate/1/reasoned-vote` | A rejection's reason | `GOVERNED_PAYMENTS` |
 | `Config` in the proto | 12, 13 | `policy`, `stoppers`. A stop needs no bit in a record, since the record names who withdrew it | `GOVERNED_PAYMENTS` |
+| Order | 15 in signed bytes and in the proto | `SetShelf`. It makes a version of the roster | `SHELF` |
+| A stored roster | 2, in place of the tag of its optional limits | The limits, and then the shelf | That order |
+| A message between nodes | The last | `Shelf` | That order |
+| A store | The last change, the last step of a refill, and a tail of each head | Which groups are shelved | That order |
 | A watch's cursor | | A hash of the events up to it | `HASHED_CURSORS` |
 | A store | | Rolls for its long lists, and each archive file's list of committees | `STORE_SUMMARIES` |
 | The first entry of level 8 | | A full table of dates from level 6 gets a peak (M91) | |
@@ -65,8 +69,6 @@ These need no level, since they never pass between nodes or change a stored layo
 | For | Where | Number |
 |---|---|---|
 | Leading zones | Order | 14 in signed bytes. It makes a version of the roster |
-| The shelf | Order | 15 in signed bytes. It makes a version of the roster |
-| The shelf | A shard's command, and `v8::Added` | `Shelved`, and the list of packs. It needs no ledger record |
 | A dead witness's excuse | Ledger record | `Excuse`, as the next free tag |
 | A rotation that is witnessed before it is active | Ledger record, and `v8::Added` | `Seal`, as the next free tag, and the sealed epochs |
 | Requests of the gate | `Request` and `Reply` in the proto | 90 to 99 |

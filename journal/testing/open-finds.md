@@ -19,6 +19,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ## Seen, but with no test
 
+- Seed 1000000152 fails. With a shelf, archived records that are destroyed on every replica cannot be computed again from the log. The shelf's CPU at the peak is unmeasured, a refill missed its goal, and no outsider has tried it. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
 - [`--give-up-timeline --roster-from` takes a list of the abandoned side](trying-the-kept-list.md). The node then refuses a peer that only that side had removed, while the status says `healthy`.
 - [A time lock leaves T14 open](copies-stops-and-keepers-on-real-processes.md#a-time-lock-leaves-t14-open). In a 2-of-3 with a lock, let Alice approve a decision, run `key revoke` on Carol's key, and approve with that key while the revocation waits. The vote counts at once, Bob's is refused, and the approval is held for ever.
 - An old copy that is unpacked over a node's data [still counts in four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk), by reading. No seed draws an unpacking.
@@ -51,6 +52,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 
 ## Known only from reading
 
+- A young shard with a retention can show a gap for the retention until it first archives something, since `KnownTrims::earlier` takes a cohort that archived nothing for one of an older format.
 - Dates still judge a rotation after a backup by a release before 0.8.0.
 - A node stays blank while any of its replicas is unsure, so one lost shard can keep it from counting for orders.
 - With any item open, the room that a checkpoint needs is now doubled, which may stall one on a disk with no spare room.
