@@ -84,7 +84,7 @@ The thief's key is that of a person, the backend, or the gate as a member. A see
 
 ## Speed
 
-One run of 4,000 decisions that were already open, from the relay's start to the last signature, gave 499 transfers a second over 200 vaults and 581 over 10. That includes the gate's vote and its round through the cluster. It was the tests' build, in which our crates have optimisation level 1, on 12 cores of a machine whose load was 45. The goal was 200, so nothing was tuned. Requests that come together share one sync and one write of the mark. The study measured 15,500 signatures a second for SoftHSM alone, so the token is not the limit. No real HSM was tried.
+One run of 4,000 decisions that were already open, from the relay's start to the last signature, gave 499 transfers a second over 200 vaults and 581 over 10. That includes the gate's vote and its round through the cluster. It was the tests' build, in which our crates have optimisation level 1, on 12 cores of a machine whose load was 45. A second run, with two objects for the mark, a load of about 75 and the thief's test beside it, gave 347 and 608. The goal was 200, so nothing was tuned. Requests that come together share one sync and one write of the mark. The study measured 15,500 signatures a second for SoftHSM alone, so the token is not the limit. No real HSM was tried.
 
 ## How the design answers the study's scripts
 
