@@ -49,6 +49,7 @@ pub struct Config {
     #[serde(default, with = "crate::duration")]
     pub pace: Option<Duration>,
     /// How long a replica may be silent before its shard replaces it, `60s` by default.
+    /// Each shard draws its wait between that and twice as long.
     #[serde(default, with = "crate::duration")]
     pub heal_after: Option<Duration>,
     /// With less free space than this, the node refuses new decisions. It is 256 by default.
