@@ -313,6 +313,10 @@ impl ArchiveReader for Shard {
         Ok(only_part())
     }
 
+    fn has_foreign_entry(&self, _: u64) -> Failure {
+        quorate_protocol::Unknown::Busy.into()
+    }
+
     fn lacks_outcome(&self, _: u64) -> Failure {
         quorate_protocol::Unknown::Busy.into()
     }
