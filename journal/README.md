@@ -7,16 +7,20 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 ## The rules of a committee
 
 - [Alarms, and revoking a seat that is yet to come](rules/alarms.md): A wait that begins is an alarm, in a list of its own.
+- [A revoked key's approval waits for the deadline](rules/deferred-votes.md): From level 8 such a vote is logged, but counted only if the decision would otherwise expire. To every client the network seems to have delayed it, so P4 keeps its words (T14).
 - [Passkeys, wallets and batches: an envelope inside the signature](rules/envelopes.md): A signature is 64 bytes and then an optional envelope. `PublicKey::verify` judges all of it from the key and the message alone, so no request, layout or caller gained a field.
 - [A true signature behind a forged one](rules/forged-votes.md): A true signature behind a forged one.
 - [No key leaves in a freeze without being revoked](rules/leavers.md): Payers always hold for a key that left in a freeze, and level 8 refuses such a rotation. `--routine` is gone (T1).
 - [A loss stands as a report](rules/lost-reports.md): After a restore, the service refuses each committee's next thaw until a quorum signs a pardon of `lost`.
 - [Named rules: clauses in the epoch, chosen at the open](rules/named-rules.md): An epoch has a threshold or named rules. A decision names one, a single `Jury` counts it everywhere, and a decision without a rule has no more bytes than before.
+- [A policy's hash and stoppers in the epoch](rules/policies-and-stoppers.md): The epoch holds the hash of the document that says what a vault pays, and lists the members who may stop a decision. The service never reads the document. A stop is a withdrawal that keeps its reference, and an edit of the policy yields to a waiting revocation.
+- [A rejection's reason travels in its signature](rules/reasons-for-rejections.md): A key signs the reason together with its rejection, and the text goes in the signature's envelope. So votes, log entries and certificates have no new field, and nobody can drop or change a reason. A client of 0.9.0 cannot read such a certificate.
 - [A hold is a record in the ledger](rules/recorded-holds.md): From level 8 each hold is written to the ledger as it begins, and ends when an epoch revokes or pardons its subject. A salvage and a read from the witnesses no longer guess.
 - [References](rules/references.md): A caller's own id is kept unique by sorted tables that are derived from the archive.
 - [Reports: the service stops a stolen key](rules/reports.md): Members sign reports that add up to a freeze, the shard refuses a thaw that leaves one unsettled, and a proposal may bring all its approvals.
 - [Revoked keys, and the clearance of an approval](rules/revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
 - [Rotation rules: joint approval, and a snapshot at open](rules/rotation-rules.md): A rotation needs the old members and the new, and a decision keeps the epoch in which it opened.
+- [A shard searches its old history for holds](rules/searching-the-old-history.md): At level 8 each shard reads its history from before level 7 once. It records a hold for each revocation that a quorum approved in vain (M96), and drops a guessed hold that a whole history refutes (M111). Where the history is gone, no design can tell.
 - [The code for time, gaps and resuming is still longer than 0.7.0's](rules/shortening-time-and-resuming.md): Nineteen parts were switched off in turn, and none was covered by another.
 - [A rate for slow signatures, taken before they are checked](rules/slow-signatures.md): Among several credentials, each front checks about 3,000 slow signatures a second for each. That cut a bystander's p99 beside floods of votes on decisions by 27 to 54%. Floods of foundings needed more.
 - [An alarm that stands, and a revocation that says what is left](rules/standing-alarms.md): Alarms outlast cursors and redirects, and `key revoke` says what it left undone.
@@ -90,6 +94,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Restarting on a disk that may be old](consensus/restart-protocol.md): Every start is unsure, until a marker or a unanimous election.
 - [A machine that is restored with its memory](consensus/restored-memory.md): Numbered frames expose a machine that was put back with its memory.
 - [One outcome for each id, though disks roll back](consensus/rollbacks.md): How an id keeps one outcome though disks roll back.
+- [No stamps at level 7, unless the shard has lost data](consensus/stamps-at-level-7.md): The payers of 0.9.0 take a stamp for a revoked key, and then pay a key that left in a freeze. So a founding gets no stamp while a leader of 0.9.0 can still allow such a rotation.
+- [Storing that a record has passed](consensus/storing-the-passage.md): From level 8 an epoch is revealed only once most witnesses have stored that it is witnessed, so a copy of the fleet cannot replace it in silence (V31). That costs a lone rotation a second wave.
 - [Dropping the tail of a cut-off leader](consensus/tails.md): A second round of syncs lets a winner drop a cut-off leader's tail.
 - [Timelines and lives](consensus/timelines.md): Only a running, confirmed process says which of two ledgers is live, and the ledger says which of two logs is; terms and ballots rank neither (L6, C14, Y1).
 - [Why each caveat stays](consensus/twins.md): A caveat stays only if a promise demands the same answer in a twin schedule.
@@ -259,6 +265,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 ## Storage and backups
 
 - [The archive](storage/archive.md): Ended decisions go to sorted runs that point into the log.
+- [Auditing the entries of earlier releases](storage/auditing-old-entries.md): Each replica reads the old part of its log, judges the last entry of each run of one term, and withholds what is in doubt. It stores nothing and replaces no file, and so needs none of the hard parts of the first design (B23).
 - [A restore is a power cut that says what it is](storage/backup.md): A backup copies a few nodes' files, and a restore is a declared power cut.
 - [Backups of millions of files](storage/backups-of-many-files.md): Every backup failed past 62,600 files, because one request named them all. They are now named in pages, and a repeated backup reads back a share of the old one and not all of it. It still lists every file.
 - [What a backup must hold, and who gets it back](storage/backup-floor.md): What a backup must hold, and who gets a shard back.
@@ -268,7 +275,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A full disk frees itself](storage/full-disks.md): A node keeps enough room to record what frees its disk.
 - [Going back from an upgrade is a restore](storage/going-back.md): The way back is the old release's restore of its own backup, with the hold and the proofs of any restore, and never copies of the data directories (Y6).
 - [Entries with no good copy](storage/holes.md): Entries and outcomes with no good copy.
-- [Labelling the segments of earlier releases](storage/labelling-old-segments.md): The scrubber has each segment without labels compacted with all its entries kept, which closes B13 with no peer and no stored progress. B23 was to be closed by the same pass, but needs another, which is designed here and not built.
+- [Labelling the segments of earlier releases](storage/labelling-old-segments.md): The scrubber has each segment without labels compacted with all its entries kept, which closes B13 with no peer and no stored progress. B23 was to be closed by the same pass, but needs another, which [the audit](auditing-old-entries.md) now is.
 - [The log](storage/log.md): Our own log, with one sync for all shards and one manifest.
 - [The archive is read by parts](storage/parts.md): The archive reads the same after a repair or a copy.
 - [A proof must have been possible](storage/proving.md): A restored fleet takes a later epoch only if it could have happened.
@@ -278,6 +285,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Effects, an arena, and checkpoints without a pause](storage/shard-state.md): Entries hold effects, decisions live in an arena, and a checkpoint makes no pause.
 - [A node whose ledger does not load is down, and nothing is cut because others lack it](storage/silence.md): A node whose ledger does not load is down, and nothing is cut because others lack it.
 - [Freezing what is stored](storage/stored-layouts.md): Stored layouts are frozen apart from the types in memory.
+- [The shelf](storage/the-shelf.md): Old log entries can move to two object stores, while outcomes, references and the list of packs stay on the nodes. A lookup asks only a cache, so no store can hold up anything but an old certificate. A node kept an eighth of its bytes. The CPU that it costs at the peak is not yet measured.
 
 ### Bugs
 
@@ -380,6 +388,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 ## Serving clients
 
 - [The front of a node, and its client](serving/api.md): Signatures are checked from a queue, where an overload can be seen and shed.
+- [A ceiling on opens, built and not yet taken](serving/a-ceiling-on-opens.md): It lets fewer decisions expire than the pacer and takes a calm peak as well, but it misses the aims, and clients' detours seem to be why.
 - [Charging bytes before they are decoded](serving/charging-bytes.md): A connection's buffers, lists and time are charged before decoding.
 - [Clients that hold a resource and do nothing](serving/dawdlers.md): Whoever has held a resource idle for longest gives way.
 - [The id of a server-sent event](serving/event-ids.md): Short ids that survive failures.
@@ -455,6 +464,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 ## Clients and the command line
 
 - [The auditor's report: many committees, the time of each vote, and a spreadsheet](clients/auditors-report.md): The time of a vote is read from the log entry that holds its signature, and the certificate's receipt covers it. The CSV is made only from verified proofs.
+- [A keeper for each program](clients/a-keeper-for-each-program.md): Each program runs below a subreaper, so no child can hide from its daemon. A stand-in parent keeps `kill $PPID` working. The marks in the environment and in `ulimit -x` are deleted (C7).
 - [Behind a load balancer or a proxy](clients/behind-a-balancer.md)
 - [What a client stores, and what a file can prove](clients/bookmarks.md): A bookmark names its network, shard and scope, and has a checksum.
 - [One core for every client](clients/client-core.md)
@@ -469,12 +479,14 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Switches that are off by default](clients/off-by-default.md): Which switches explain themselves in the code, and the reasons for those that no other entry covers.
 - [A client says that it understands holds](clients/old-payers.md): While a hold stands that no epoch shows, a node gives an approval's proof only to a client that sends `quorate-understands: holds`. It refuses nothing else (M32, M36).
 - [What old programs still cost](clients/old-programs.md): A node cannot tell a client of 0.3.0 from one of 0.7.0, so the fence that keeps the first from paying a thief stays.
+- [One answer for a held approval, and reports beside a vote](clients/one-answer-for-a-held-approval.md): The client core's `Held` gives the cause and the remedy on every surface, and reviews warn of reports of theft (V4, V6). The page no longer breaks a row inside an amount (V7).
 - [One rule for paying after a thaw](clients/one-rule-for-a-thaw.md): The executor and the libraries keep their own queues, and ask one function whether a payment may start.
 - [One runner for every program of a user's](clients/one-runner-of-programs.md)
 - [One watch for every client](clients/one-watch.md)
 - [References and durations, as people type them](clients/pasted-text.md): References and durations as people paste them.
 - [Wrong payments that can still happen](clients/payments-still-at-risk.md)
 - [Plans: thousands of committees, and one signature from each person](clients/plans.md): `quorate plan` compares a list with the live epochs. Its file holds one signature for each person, over a tree of that person's own part, and `submit` makes the paths.
+- [How a policy's document reaches those who sign](clients/policy-documents.md): The epoch has only a hash, so the document travels beside it: in a plan or a file, in the home, in a folder, or from the page's server. The client core refuses to back a new hash without the document. Nothing else ever needs it.
 - [Why Python's feed is slow at one approval to a page](clients/python-feed.md): Each page waits for a linearizable read. Python's HTTP library doubled that wait, and is gone. The read stays.
 - [Long chains in the Python client](clients/python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.
 - [A name's addresses are raced](clients/racing-addresses.md)
@@ -486,6 +498,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A payment starts only on a node's signature over the payer's nonce](clients/signed-reads.md): Nothing signed said that an epoch is live now, so a balancer could hide a freeze by repeating old replies (V1). The node where a request enters now signs its ordinary reads together with a nonce, and every payer demands that. One node's signature is enough, and nothing is replicated.
 - [What Python still repeated, and why it has not halved](clients/slimming-python.md): The package lost its copies of the safety rules, and 299 lines. It has 3,886 since its own connections came, and half of 0.7.0's is 2,674.
 - [What left the command line, and what is still written twice](clients/slimming-the-command-line.md): Four pieces became libraries, and the command line went from 13,872 lines to 11,951. The goal of half of 0.7.0's 13,251 is not met, and the executor still has its own copy of one rule. A later pass left only one verified walk along a chain.
+- [Slow keys](clients/slow-keys.md): A signer puts a decision last once it has waited for a quarter of its time, so an overloaded key still gets half of them approved. A signer command can keep running. A revocation asks a device once for each step, and not once for each committee.
+- [Slow name servers, and files that change under a client](clients/slow-name-servers-and-changed-files.md): A lookup now outlives the attempt that began it, so one dead name server locks nobody out (V20). The libraries read the token and the authority again after a failure (V24). Two small faults of deployment (V25, V28) are recorded here too.
 - [The clients' speed, side by side](clients/speed.md)
 - [`key revoke` stops a key by reports](clients/stopping-a-key.md): What the command sends and in which order, why it no longer guesses who was robbed, and how long 4,000 committees take.
 - [A manual of half the length](clients/the-manual.md): What left the manual, where it went, and why it was not simply deleted.
@@ -695,6 +709,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [V4: An open tab mixed a lost epoch with the new one of that number](clients/bugs/v4-a-tab-mixes-two-epochs.md)
 - [V5: The console denied a decision and a seat that were there](clients/bugs/v5-the-console-denies-what-is-there.md)
 - [V7: Three reviews misled](clients/bugs/v7-three-reviews-misled.md)
+- [V10: A veto from a new home waited for a chain](clients/bugs/v10-a-veto-waited-for-a-chain.md)
+- [A webhook ignored 410, 429 and Retry-After (V22)](clients/bugs/v22-a-webhook-ignored-retry-after.md): A watch now leaves its receiver alone when that asks for it. No rest is longer than an hour, or than a minute while an alarm is owed.
 - [W1: a takeover executed with no page, under a leader that lacked the history](clients/bugs/w1-no-alarm-without-the-history.md)
 - [W2: a stranger's invitations kept a takeover's alarm from a watch by key](clients/bugs/w2-invitations-delay-an-alarm.md)
 - [W3: a stranger's invitations made the pager drop a real recovery's alarm](clients/bugs/w3-the-pager-drops-an-invitation.md)
@@ -709,6 +725,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y16: A token went out in clear text](clients/bugs/y16-a-token-went-out-in-clear-text.md)
 - [Y19: The console denied proposals, and showed a held approval as plain](clients/bugs/y19-the-console-denied-proposals.md)
 - [Y34: a drill that went live, and an executor that paid nothing](clients/bugs/y34-two-silent-mistakes.md)
+
+## Paying from vaults
+
+- [The gate](payments/the-gate.md): One program holds the asset keys, votes last and keeps the only record of limits. A mark in the token shows up an old copy of that record.
+- [The relay keeps no file](payments/the-relay.md): The gate's record says what is owed, and an account's nonce says what is mined. So the relay is a loop of its own, and not a program under `quorate executor`.
 
 ## Speed
 
@@ -730,6 +751,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A node's threads and connections](speed/node-threads.md): A node's threads, connections and memory, before it had fronts.
 - [The optimised build](speed/optimised-build.md): The build that a profile guides, and the settings that gained nothing.
 - [Signing receipts together](speed/receipts.md): Signing a page's receipts in the verifier's lanes.
+- [Recovering in the gap between two faults](speed/recovery-between-faults.md): Level 8 was not worse than 0.9.0 under faults or in a storm: three runs a side had misled us. But both lost up to several percent of their decisions when faults came a second apart, because a leader paced a follower that its quorum waited for, and clients slept on after an outage. With both mended, the run approves 99.95%.
 - [Storms of rival proposals](speed/rival-storms.md): What makes a storm of rival proposals dear, and what was cut.
 - [The roofline, and how far the product is from it](speed/roofline.md): What a decision must cost, the product beside that, and stalls beside a starved or paused node.
 - [Three thousand nodes: what was tried, and what is still missed](speed/scale.md): What was tried on 3,000 nodes, and which aims are missed.
@@ -740,7 +762,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
 - [The signature verifier](speed/verifier.md): Our own Ed25519 verifier, with a table for each key.
 - [What the fixes of 0.9.0 cost together](speed/what-the-fixes-of-090-cost.md): At the peak, a decision costs up to 7% more CPU than in 0.8.0, and a write waits about 4 ms longer.
-- [What the fixes of level 8 cost](speed/what-the-fixes-of-level-8-cost.md): Level 8 has no measurable cost at the peak, with or without signers. It did worse than 0.9.0 in a storm of rival proposals, and under faults two of its three runs approved less than 99% of their decisions. No run broke a promise. Neither difference is explained yet.
+- [What the fixes of level 8 cost](speed/what-the-fixes-of-level-8-cost.md): Level 8 has no measurable cost at the peak, with or without signers. It did worse than 0.9.0 in a storm of rival proposals, and under faults two of its three runs approved less than 99% of their decisions. No run broke a promise. Later runs showed that neither difference was a regression.
 - [Signers and an executor at the peak](speed/whole-job.md): What the whole job costs beyond the votes, and how one executor came to keep up.
 - [What witnessing costs](speed/witness-cost.md): The price of witnessing a rotation before it is reported.
 
@@ -759,6 +781,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A check of five redesigns by a model that wrote none of them](testing/checking-the-redesigns-of-080.md): Real nodes and fresh seeds showed no wrong answer and no loss. They found one bad command, one slow answer, and two weakened tests.
 - [A check of vouching, ticks and the changed tests, by a model that wrote none of them](testing/checking-vouching-and-ticks.md): No wrong answer was found. Two judges had become too lenient, the independent check had two faults of its own, and its full run failed.
 - [CI that builds once, and runs its stages side by side](testing/ci-side-by-side.md): From 42 to 47 minutes to under twelve, with no test dropped.
+- [Copies, stops and keepers on real processes](testing/copies-stops-and-keepers-on-real-processes.md): A tester who wrote none of them tried the cures of V31, M13, T14 and C7, and the stoppers. No answer was wrong. One kind of child escaped the executor's kill, which is mended, and a time lock leaves T14 open.
 - [Holding later versions to what 0.1.0 stored](testing/fixtures.md): Data that each release wrote is kept, and must open whole.
 - [What fuzzing found](testing/fuzzing.md): What the fuzzers found.
 - [One committee from many lanes, and a client that notices silence](testing/generator.md): Many lanes of the load share one committee by reading its chain.
@@ -783,10 +806,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A second reading of the last changes in 0.8.0](testing/the-last-changes-of-080.md): Five late changes were read against the code that they replaced. We found no wrong answer, one needless refusal and one stricter read.
 - [The last check of release 0.8.0, by a model that wrote none of its features](testing/the-last-check-of-080.md): The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
+- [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried [the cure of M102](../fleet/bugs/m102-an-abandoned-removal-lasts.md#the-second-fix-the-operator-brings-the-kept-list) on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
 - [Trying the token and the timelines](testing/trying-the-token-and-the-timelines.md): A model that wrote neither tried both cures on real processes. They held in their own cases, and two ways to undo a rotation are left beside them.
 - [What 0.8.0 admitted, and what became of it](testing/what-080-admitted.md): Each shortfall that this journal listed at release 0.8.0, with its fix, its test or its limit.
 - [What gave way on the way to 0.10.0](testing/what-gave-way-in-0100.md): A model that wrote none of the changes read every changed test, judge and promise. No test of a fault was loosened to hide a failure, but six known issues had been closed too early, and three tests and one check cover less.
-- [What is left of level 8's fixes](testing/what-is-left-of-level-8.md): Where the losses, the walls of age and the planted bugs stand, the finds that no other list has, and what to do next.
+- [What is left of level 8's fixes](testing/what-is-left-of-level-8.md): Where the losses, the main job, payments, the walls of age and the planted bugs stand, the finds that no other list has, and what to do next.
 
 ### Bugs
 

@@ -1,6 +1,6 @@
 # What is left of level 8's fixes
 
-> Where the losses, the walls of age and the planted bugs stand, the finds that no other list has, and what to do next.
+> Where the losses, the main job, payments, the walls of age and the planted bugs stand, the finds that no other list has, and what to do next.
 
 The [known issues](../../docs/known-issues.md) and the [open finds](open-finds.md) have the older rows. All testers and fixers were models.
 
@@ -10,11 +10,36 @@ Losses and wrong answers come before any work on speed.
 
 | | State | Next step |
 |---|---|---|
-| V31 | [Mended](../consensus/storing-the-passage.md), at the price of a second wave for each rotation | Measure that on real nodes. The journal has a design that would cost a rotation nothing |
-| M13 | [Mended](../consensus/proving-the-fork.md#a-hash-for-each-outcome), but for what is now past the bounds, and for a log on a node that the shard has left | [Finish that cure](../consensus/proving-the-fork.md#a-log-on-a-node-that-the-shard-has-left), and try all of it on real processes. No second reader has seen the three new tests of two executions, or [the tests that V31's cure changed](../consensus/storing-the-passage.md#checks) |
+| M13, a log on a node that the shard has left | It has a test that is expected to fail. The cure in `78ebdfb0` passed 20 seeds, and was taken out for want of time | [Finish it](../consensus/proving-the-fork.md#a-log-on-a-node-that-the-shard-has-left): it needs its gate, and the simulator's full run |
+| D2, a list after resumed machines | It has a test that is expected to fail | Put the last open into the bookmark |
+| M13, a busy shard | It can lose the last second before a fork, **which 0.9.0 kept** after a plain copy | A hash for every outcome would cure it, at a cost in ledger |
+| V31 | [Mended](../consensus/storing-the-passage.md), but for an original that stopped within a minute of its first decision | The cure adds a second wave to each rotation, from 21 to 44 ms in the simulator. Design the seal of storms together with that entry's cheaper form, since a mark that needs no sync would reopen V31 |
+| M96, and M13 at level 7 | [A second reader](what-gave-way-in-0100.md#a-later-reading) refused the arguments that no fix exists | Give each two executions with equal ledgers, or a cure |
+| T14 under a time lock | The stolen key's approval counts at once while the revocation waits. Nothing is paid wrongly | Write the failing test, and defer for a waiting revocation too |
+| B23 | Certificates are safe, but for a vote's time. A replay can still apply a foreign entry | [The entry](../storage/auditing-old-entries.md#what-is-left) has the options |
+| C7 | A payer that kills its keeper has no test | Try a cgroup |
 | V10 | The command line's veto [is mended](../clients/bugs/v10-a-veto-waited-for-a-chain.md) | Let the page and the libraries veto without the chain too |
-| Stamps at level 7 (T1) | [Mended](../consensus/stamps-at-level-7.md), but for a shard that has lost data and has a leader of 0.9.0 | Decide whether foundings on such a shard may wait for `finish-upgrade`, which would close it |
-| Lists after resumed machines | The overwritten tail is [mended](../storage/bugs/d2-snapshots-reuse-outcome-numbers.md#the-settled-date-is-no-longer-trusted). A sibling with no election is a known issue (D2) | Put the last open into the bookmark |
+| T1, stamps at level 7 | It remains on a shard that has lost data and has a leader of 0.9.0 | It is kept, since foundings must go on during an upgrade, and a node and a payer of 0.9.0 do the acting |
+| A reason stops an old payer | After `finish-upgrade`, a rejection with a reason stops an executor of 0.9.0, which then advises `--allow-gaps`. That would skip a payment. Only the changelog warns | Give a client that does not understand reasons a plain refusal, or a proof without that rejection |
+
+The [open finds](open-finds.md) also have three holes in judges that the second reader found.
+
+## The main job
+
+No work on speed has begun, since the rows above come first. That leaves the path of a vote, storms of rotations and regions.
+
+- **Overload (V12)** is open. [A ceiling on opens](../serving/a-ceiling-on-opens.md) let far fewer decisions expire, but met the four aims in no run. Reverting `bf40dc5d` brings it back. Try first to let a node that sheds opens report no crowding.
+- V20, V24, V25 and V28 are mended. The dead witness (V13), a node that refills itself, `fleet recover`, V18, V23 and the older stalls are not begun.
+
+## Payments and the shelf
+
+Both are built, and each entry ends with what it leaves: [the gate](../payments/the-gate.md), [policies and stoppers](../rules/policies-and-stoppers.md), [slow keys](../clients/slow-keys.md) and [the shelf](../storage/the-shelf.md).
+
+- Nobody but their authors has tried the gate, the page's new jobs or the shelf on real processes, and nobody has redone the 200 vaults from the manual. Stoppers and policies [have been tried](copies-stops-and-keepers-on-real-processes.md).
+- The shelf's cost at the peak has not been measured on a quiet machine, and neither has the gate's rate.
+- Vouchers have no test vector, and no verifier in Python or TypeScript.
+- No second reader has seen the two tests of alerts that now check only the nodes' metrics, or the gate's thief test, which now sends a revoked key's vote once.
+- The new process tests of V20 and V24 in Python and TypeScript have not run 20 times.
 
 ## Speed against 0.9.0
 
@@ -43,5 +68,3 @@ V2 and V15 to V17 are mended. [The journal](../storage/costs-that-grew-with-age.
 - A restart after a year takes 11 times as long as after five weeks, and a backup with nothing new still lists every file.
 - At 500 decisions a second, a decision still takes more bytes than at the peak.
 - After a fleet doubled, its old nodes gave back 48% of their disks when idle, and 38% under load. The goal is 40%.
-
-The shelf is not begun.
