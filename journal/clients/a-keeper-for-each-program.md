@@ -38,3 +38,8 @@ A process of the same user can seek out its keeper and kill it, as it always cou
 ## Tests
 
 `so_does_one_that_sets_a_lower_limit` was expected to fail, and now passes. `so_does_one_whose_payer_kills_the_executor` is the case that needs the stand-in. The older tests that signal `$PPID` are unchanged.
+
+## Two bugs after it landed
+
+- A process whose first thread had ended reads as dead in `/proc`, and so was never killed. It now counts as running while it has another thread. A tester found that.
+- A program that stopped and continued its parent, and then ended at once, could leave the daemon stopped for good. Linux reports only the exit of a child that was continued and has since exited, so the keeper never passed the continuation on. It now does so at that exit. A test hung on this once in a full run, on a busy machine.

@@ -63,7 +63,7 @@ unsafe fn settle_as(name: &CStr, report: BorrowedFd<'_>) {
 
 /// Collects its children until none is left. It passes on the signals that the stand-in cannot catch.
 unsafe fn keep(daemon: pid_t, mut stand_in: pid_t) -> ! {
-    let mut status = 0;
+    let (mut status, mut was_stopped) = (0, false);
     // SAFETY: these are system calls, and each pointer is to a local value.
     unsafe {
         while let child @ 1.. = libc::waitpid(-1, &mut status, libc::WUNTRACED | libc::WCONTINUED) {
@@ -73,8 +73,11 @@ unsafe fn keep(daemon: pid_t, mut stand_in: pid_t) -> ! {
             let signal = match status {
                 it if libc::WIFSTOPPED(it) => Some(libc::SIGSTOP),
                 it if libc::WIFCONTINUED(it) => Some(libc::SIGCONT),
-                it => libc::WIFSIGNALED(it).then_some(libc::SIGKILL),
+                it if libc::WIFSIGNALED(it) => Some(libc::SIGKILL),
+                // Linux does not report that a child was continued once it has exited.
+                _ => was_stopped.then_some(libc::SIGCONT),
             };
+            was_stopped = libc::WIFSTOPPED(status);
             // If the daemon has gone, its id may be another process's.
             if let Some(signal) = signal.filter(|_| libc::getppid() == daemon) {
                 libc::kill(daemon, signal);
