@@ -75,3 +75,11 @@ Two tests of cost now allow two waves at level 8. Three scripts had passed by th
 | `forwarded_polls_keep_no_other_request_from_its_leader` | One batch of 50 polls took a detour, and so held its places under other names | It counts the polls that any node forwards, and still demands all 200,000 |
 
 A fourth failure was a true fault, which 1 of 200 seeds had before and 4 after. A dozing follower stands when its leader's frame comes late, but a heartbeat just behind that frame called the election off. Frames of the next 50 ms now count as late too, and none of 600 seeds fails.
+
+## A move overtook the answer to its own order
+
+`no_power_cut_brings_back_the_need_for_removed_nodes_that_could_be_wiped` began to fail about once in ten runs on a busy machine, since `fleet remove` outlasted its ten seconds. That test holds each write of a witness back by 400 ms.
+With that delay the command took 3.0 s on 0.9.0. Now it took either about 5 s or about 8.5 s, six times each in twelve runs.
+
+Nodes follow a new roster once it is witnessed, but the order is answered only after the second wave. In between, the fleet committee's own shard could begin its move, shut its gate and change its leader, and the answer then waited for all of that.
+A longer timeout would only have hidden it. The shard now enters a joint membership only once its changes of the roster may be revealed. That adds no new dependence, since the move's own records come later in the same ledger.

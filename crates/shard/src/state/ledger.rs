@@ -102,6 +102,12 @@ impl Ledger {
         self.records_after(length).any(|record| matches!(record, Record::Witnesses(_)))
     }
 
+    /// Whether a change of the roster lies past `length`.
+    pub fn changes_roster_after(&self, length: u64) -> bool {
+        let is_change = |it: &Record| matches!(it, Record::Roster(_) | Record::RosterReceipt(_));
+        self.records_after(length).any(is_change)
+    }
+
     /// Whether a record of outcomes lies past `length`.
     pub fn records_outcomes_after(&self, length: u64) -> bool {
         self.records_after(length).any(|record| matches!(record, Record::Outcomes(_)))
