@@ -97,9 +97,14 @@ impl ShardState {
                     None => Ok(self.done(request, self.answer_proof(chain))),
                 }
             }
-            Request::Order(ref order) => {
-                Ok(self.done(request, self.answer_order(order, now.reached_ms)))
-            }
+            Request::Order(ref order) => Ok(match self.answer_order(order, now.reached_ms) {
+                // A retry must not wait for the records of the moves that its own order has set off.
+                made @ Ok(Some(_)) => {
+                    let roster = self.saved.ledger.roster_position();
+                    self.done_at(made, roster.max(self.reveals(Some(Name::fleet()))))
+                }
+                standing => self.done(request, standing),
+            }),
             Request::Committee { committee } => self.slot_of(committee).map(|slot| {
                 self.done(
                     request,

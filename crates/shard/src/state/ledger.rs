@@ -102,10 +102,11 @@ impl Ledger {
         self.records_after(length).any(|record| matches!(record, Record::Witnesses(_)))
     }
 
-    /// Whether a change of the roster lies past `length`.
-    pub fn changes_roster_after(&self, length: u64) -> bool {
+    /// No change of the roster lies past this position.
+    pub fn roster_position(&self) -> u64 {
         let is_change = |it: &Record| matches!(it, Record::Roster(_) | Record::RosterReceipt(_));
-        self.records_after(length).any(is_change)
+        let last = self.tail.iter().rfind(|(_, record)| is_change(record));
+        last.map_or(self.witnessed, |(head, _)| *head).length
     }
 
     /// Whether a record of outcomes lies past `length`.
