@@ -81,5 +81,14 @@ A fourth failure was a true fault, which 1 of 200 seeds had before and 4 after. 
 `no_power_cut_brings_back_the_need_for_removed_nodes_that_could_be_wiped` began to fail about once in ten runs on a busy machine, since `fleet remove` outlasted its ten seconds. That test holds each write of a witness back by 400 ms.
 With that delay the command took 3.0 s on 0.9.0. Now it took either about 5 s or about 8.5 s, six times each in twelve runs.
 
-Nodes follow a new roster once it is witnessed, but the order is answered only after the second wave. In between, the fleet committee's own shard could begin its move, shut its gate and change its leader, and the answer then waited for all of that.
-A longer timeout would only have hidden it. The shard now enters a joint membership only once its changes of the roster may be revealed. That adds no new dependence, since the move's own records come later in the same ledger.
+Nodes follow a new roster once it is witnessed, but the order is answered only after the second wave. In between, the fleet committee's own shard could begin its move and change its leader. A longer timeout would only have hidden that.
+
+**A wrong guess** was that this race was the whole cause. With the move held back alone, the command took 6.4 to 10.5 s, which was worse. The second wave had also pushed the answer past a node's patience of 2 s, so the client asked again. A retried order waited for every change in the ledger, and so chased the records of the moves that it had itself set off.
+
+| Change | The command's time in twelve runs, on a busy machine |
+|---|---|
+| None | 4.4 to 9.0 s |
+| The shard enters a joint membership only once its changes of the roster may be revealed | 6.4 to 10.5 s |
+| **That, and the answer to an order that is done waits only for the roster's record and the fleet committee's epoch** | 2.5 to 4.1 s |
+
+The second change was not timed alone, and nobody but their author has attacked either. The first adds no new dependence, since the move's own records come later in the same ledger. The second asks of a retry what the first attempt already had to wait for.

@@ -104,3 +104,21 @@ The goal for level 8 is no violation and over 99% approved in this run. The firs
 Three runs a side is little: if the versions were equal, a given figure would still be worse in all three runs one time in twenty, and we looked at many figures. We kept no histories or logs. The next step is to repeat the run under faults with `--history` and `--keep-logs`, and see after which fault the decisions expire or are interrupted. The storm needs a bisection on the number of proposals that execute.
 
 [More runs](recovery-between-faults.md) have since shown that 0.9.0 has bad runs of both kinds too.
+
+## With policies, stoppers, the shelf and the second wave
+
+`42f198d8` and 0.9.0 ran in turn on a quiet machine of 32 cores, three times each, with `measure/loads.py` and plain release builds. No committee had a policy, and the fleet had no shelf. No run had a violation.
+
+| Load | Figure | 0.9.0 | `42f198d8` |
+|---|---|---|---|
+| The peak | Decisions per core-second | 6,115; 6,066; 6,179 | 6,172; 6,075; 5,975 |
+| | Votes' median, ms | 14.8; 15.2; 15.0 | 14.6; 14.8; 15.4 |
+| | Votes' p99, ms | 23; 22; 22 | 21; 22; 22 |
+| | Rotations' p99, ms | 27; 22; 24 | 26; 28; 27 |
+| With signers | Decisions per core-second | 3,874; 3,850; 3,866 | 3,906; 3,862; 3,810 (void) |
+| | Votes' p99, ms | 68; 48; 39 | 37; 40; 62 (void) |
+| `rivals.toml` | Proposals executed | 7,500; 7,500; 7,500 | 7,496; 7,500; 7,500 |
+| | Rotations' p99, ms | 4,489; 4,948; 5,046 | 5,931; 5,145; 5,145 |
+| | Bystanders' worst second, ms | 1,712; 172; 1,294 | 338; 885; 1,139 |
+
+The peak costs the same within the noise. Rotations in a storm are slower in all three runs, which may be the [second wave](../consensus/storing-the-passage.md). The void run had a late generator.

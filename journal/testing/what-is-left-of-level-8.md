@@ -37,6 +37,7 @@ Both are built, and each entry ends with what it leaves: [the gate](../payments/
 
 - Nobody but their authors has tried the gate, the page's new jobs or the shelf on real processes, and nobody has redone the 200 vaults from the manual. Stoppers and policies [have been tried](copies-stops-and-keepers-on-real-processes.md).
 - The shelf's cost at the peak has not been measured on a quiet machine, and neither has the gate's rate.
+- With a shelf, seed 1000000152 fails, as the open finds say. In one pair of runs on a busy machine with a window of 10 s, a shelf cost 42% more CPU, where the goal is 5%.
 - Vouchers have no test vector, and no verifier in Python or TypeScript.
 - No second reader has seen the two tests of alerts that now check only the nodes' metrics, or the gate's thief test, which now sends a revoked key's vote once.
 - The new process tests of V20 and V24 in Python and TypeScript have not run 20 times.
@@ -45,15 +46,13 @@ Both are built, and each entry ends with what it leaves: [the gate](../payments/
 
 The two suspected regressions [were not regressions](../speed/recovery-between-faults.md), and the run under faults now approves 99.95%. That entry has two leads for the work on storms.
 
-The peak and the peak with signers were [last compared](../speed/what-the-fixes-of-level-8-cost.md) at `51b80746`, so the cost of policies, stops and all that followed is unknown. Run this on a quiet machine next:
-
-```sh
-python measure/loads.py OLD NEW --loads peak signers rivals --rounds 3
-```
+At `42f198d8` [the peak costs the same](../speed/what-the-fixes-of-level-8-cost.md#with-policies-stoppers-the-shelf-and-the-second-wave) as in 0.9.0, and rotations in a storm are somewhat slower. `python measure/loads.py OLD NEW --loads peak signers rivals --rounds 3` repeats that.
 
 ## Checks that have not been made
 
 - No tester has run the cures of D2, M104 or B13 on real processes. E33's trial could not confirm that its order had been stored. No seed draws the verdict `mixed` on a data directory.
+- The [two changes to how an order is answered](../consensus/storing-the-passage.md#a-move-overtook-the-answer-to-its-own-order) have had no attack on paper, and no test of their own.
+- The test of 300 seeds now runs about 750 before it meets a rebuild amid faults, which makes it the longest part of CI. The simulator should draw that more often.
 - No second reader has seen B11's two executions, the change to B13's test, or the tests' relay, which now passes the client's headers on.
 - A repeated backup rereads only part of the earlier one, so rot in 36 TB can hide for 25 days. That is narrower than in 0.9.0, and needs a second opinion.
 - The planted bugs last ran in full at `960d6e64`, where 132 of 132 tests caught theirs. Five later ones have never run, and no seed catches `roll-deleted-early`. Ten crates depend on the macro without using it.
