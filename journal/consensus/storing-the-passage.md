@@ -54,7 +54,7 @@ Another model attacked the design on paper.
 | Running copies with their memory meet restarted originals | The running side is live by definition. An original that has the news stops and keeps its data |
 | A withdrawal rests on a mark | True. It can be lost in the original's last seconds, which the promises now say |
 
-An original that had nothing witnessed after the copy still loses to it. Its disks are those of a quiet time that an operator has gone back from, and a rollback must go on by itself then.
+An original that had nothing witnessed after the copy still loses to it. [No design can end that](a-copy-that-wins.md), though one could narrow it.
 
 ## Checks
 
@@ -91,4 +91,26 @@ Nodes follow a new roster once it is witnessed, but the order is answered only a
 | The shard enters a joint membership only once its changes of the roster may be revealed | 6.4 to 10.5 s |
 | **That, and the answer to an order that is done waits only for the roster's record and the fleet committee's epoch** | 2.5 to 4.1 s |
 
-The second change was not timed alone, and nobody but their author has attacked either. The first adds no new dependence, since the move's own records come later in the same ledger. The second asks of a retry what the first attempt already had to wait for.
+The first change adds no new dependence, since the move's own records come later in the same ledger. The second asks of a retry what the first attempt already had to wait for.
+
+### A second model's attack
+
+| Attack | Result |
+|---|---|
+| A retry is answered before its own record has passed | It is not. Once the log has marked that record and dropped it, the retry waits for the whole marked prefix |
+| The move waits for a second wave that nobody asks for, since the leader has restarted and the client has gone | The new leader publishes the tail by itself, and the shard moves |
+| The guard holds up other shards, which have no roster in their ledgers | It then compares the log's mark with the gate, and a gate begins at that mark |
+| The first change's reason is wrong | True. A gate shuts only at the end of a joint membership, whose record lies past the order's. So a first attempt has always been answered by then |
+| Then the first change can be deleted | **A wrong guess.** With equally slow witnesses and one shard it gained nothing, but it does in the table below |
+| A retry arrives while the gate is shut | It waits for the end of the move, as every answer does. That stays |
+
+Each change was then taken out alone, in 400 simulated removals. They drew 5 to 9 nodes, 1 to 8 shards, the replicas to remove, and up to 1.2 s for a witness's write.
+
+| | Mean time to the answer | Longest |
+|---|---:|---:|
+| Both changes | 1.32 s | 3.5 s |
+| The move is not held back | 1.36 s | 3.6 s |
+| The answer waits for every change | 2.73 s | 9.9 s |
+
+So nearly all of the gain is the second change's. The first saved over 60 ms in 30 of the 400, at most one wave, and never cost as much.
+`order_answers.rs` has a script that fails without each change, and one for each of the first two attacks. Neither change guards a promise, so neither has a planted bug.

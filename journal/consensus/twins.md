@@ -31,6 +31,7 @@ T is the moment at which the disks were copied. A is a shard's leader, and B to 
 | A machine restored with its memory forgets a vote | A and B commit x with C. C goes back to before, and only D and E reach it | C was paused, x never reached it, and A and B died | A minority that is down must stop nothing |
 | An approval from just before a fork reads `interrupted` | It is approved, the machines are copied, and the kept side ends before it has recorded that hash | It is approved just after the copy, on the side that is given up | [No abandoned approval may stand](proving-the-fork.md) |
 | An abandoned approval stands | It is approved after a snapshot with memory. The resumed side records no hash and no rotation, and the shard's disks come back | It is approved before the snapshot | A rollback keeps what its logs have |
+| [A copy wins over its original](a-copy-that-wins.md) | The original approves and stops, the copy rotates, and their disks are mixed | There is no copy. The shard's disks are rolled back, the fleet rotates, and those with the approval are put back | P1 and F: only a minority of disks is lost |
 | A node of an abandoned time stops the live fleet | The fleet went back on purpose, and changed its roster | Its founders began again by mistake, and the caller's side is live | P3: to go on would fork every chain |
 | The feed repeats an outcome after a loss | The reader had it before the loss | The reader's branch had parted just before it | O: it never skips in silence |
 | A deadline that fast clocks had allowed is taken after them | Most clocks are fast for a spell | That time has passed in a suspension, and the clocks then fall behind | Nothing that is in order may be refused as too far ahead |

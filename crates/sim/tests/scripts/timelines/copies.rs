@@ -1,6 +1,8 @@
 //! A running fleet is copied, and the copy runs apart, as in a drill. The original never restarts, so no
 //! generation sets its ledger apart. Later their disks are mixed.
 
+mod first_minute;
+
 use crate::items::Item;
 use crate::script::Script;
 use quorate_core::timeline;
