@@ -1,5 +1,6 @@
 """R: what was refused never takes effect."""
 
+from .. import wire
 from ..codes import CODES
 from ..record import Call
 from .durability import counted_votes
@@ -15,6 +16,7 @@ def check(history: History, findings: Findings) -> None:
     for item in history.items.values():
         _check_submissions(history, findings, item)
         _check_votes(history, findings, item)
+        _check_deferrals(history, findings, item)
     for errand in history.record.errands:
         holds = errand.decisions in _POSSIBLE_DECISIONS[errand.said]
         findings.expect(Rule.SHIPPED_CLIENTS, holds, errand)
@@ -53,3 +55,19 @@ def _check_votes(history: History, findings: Findings, item: Item) -> None:
                 findings.expect(Rule.REFUSAL_FINAL, undone, vote, call)
             if not shown:
                 findings.expect(Rule.REFUSAL_FINAL, True, vote)
+
+
+def _check_deferrals(history: History, findings: Findings, item: Item) -> None:
+    """A deferral is no refusal, but it keeps a vote from counting, so it needs its cause."""
+    for vote in item.votes:
+        is_due = not vote.is_deferred or (
+            item.is_decision
+            and vote.request["choice"] == "approve"
+            and any(
+                each.first_sent < vote.received
+                and vote.request["voter"] in wire.revoked(each.body["next"])
+                for each in history.items_of[item.committee]
+                if not each.is_decision
+            )
+        )
+        findings.expect(Rule.DEFERRAL, is_due, vote)

@@ -102,6 +102,7 @@ class Rule(Enum):
         "Nor what rests on a revoked key, until a release, and it names retired keys",
     )
     HOLD_DUE = "S", "It holds nothing else"
+    DEFERRAL = "S", "Only an approval by a key that someone has asked to revoke is deferred"
     OUTAGE_WAITS = "Outage", "After a power cut nothing is served while a node is missing"
     OUTAGE_NAMED = "Outage", "The status names exactly the missing nodes for a write-off"
     STREAM = "Streams", "An inbox stream shows only what concerns its keys, in the log's order"

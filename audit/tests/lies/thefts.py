@@ -9,7 +9,7 @@ from quorate_audit.checks.rules import Rule
 from quorate_audit.record import HELD, Call, Gate
 from quorate_audit.wire import Json
 
-from . import breaks, done
+from . import breaks, done, refuse
 
 SAMPLE = "thefts"
 
@@ -159,3 +159,18 @@ def late_watch_misses_a_wait(history: History) -> None:
 @breaks(Rule.ALARM_STANDS, SAMPLE)
 def late_watch_invents_a_veto(history: History) -> None:
     next(each for each in history.record.late_watches if "veto" not in each.due).heard += ["veto"]
+
+
+@breaks(Rule.DEFERRAL, SAMPLE)
+def honest_approval_is_deferred(history: History) -> None:
+    revoked = {key for epoch in history.signed.values() for key in wire.revoked(epoch)}
+    vote = next(
+        vote
+        for item in history.items.values()
+        for vote in item.votes
+        if item.is_decision
+        and vote.request["choice"] == "approve"
+        and vote.request["voter"] not in revoked
+    )
+    refuse(vote, 503, "unsettled", reason="this vote is kept until the deadline")
+    vote.reply["error"] = "unknown"

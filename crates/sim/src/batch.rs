@@ -7,7 +7,12 @@ use std::thread;
 
 /// The theme of the plot that a seed ends in.
 pub fn theme_of(seed: u64) -> Option<Theme> {
-    Scenario::draw(&mut SmallRng::seed_from_u64(seed)).theme
+    scenario_of(seed).theme
+}
+
+/// What a seed draws, but for a shelf.
+pub fn scenario_of(seed: u64) -> Scenario {
+    Scenario::draw(&mut SmallRng::seed_from_u64(seed))
 }
 
 /// Returns what the seeds that passed got through, and the seeds that failed. Each failure is printed.

@@ -1,7 +1,8 @@
 //! A quick, fixed share of the seeds. The `seeds` example runs any number.
 
 use quorate_sim::{
-    FIRST_SEED_WITH_A_SHELF, Theme, kinds_of_fault, simulate, simulate_all, theme_of,
+    FIRST_SEED_WITH_A_SHELF, Losses, Theme, kinds_of_fault, scenario_of, simulate, simulate_all,
+    theme_of,
 };
 
 /// What these seeds must meet, or the checker has had nothing to judge.
@@ -36,9 +37,9 @@ const EXPECTED: &[(&str, &str)] = &[
     ("upsets", "Restart Loss FleetLoss Clocks SplitClocks"),
 ];
 
-/// Only about one seed in 300 has a rebuild amid faults, and every change of the code shifts which. So
-/// further seeds are run, this many at a time, until one has. Every one of them must pass too.
-const MORE_AT_ONCE: usize = 30;
+/// Some of that is rare, and every change of the code shifts which seeds meet it. So further seeds are
+/// run, this many at a time, until all has been met. Every one of them must pass too.
+const MORE_AT_ONCE: usize = 12;
 const LAST_SEED: u64 = 3000;
 
 #[test]
@@ -47,18 +48,22 @@ fn three_hundred_seeds_pass_and_meet_everything() {
     let forks = (1000..).filter(|seed| theme_of(*seed) == Some(Theme::Timelines)).take(25);
     let (mut total, failed) = simulate_all((0..300).chain(forks), 3);
     assert_eq!(failed, [0; 0], "these seeds failed");
-    for first in (300..LAST_SEED).step_by(MORE_AT_ONCE) {
-        if total.get("orders_amid_faults", "Rebuild") > 0 {
-            break;
-        }
-        let (more, failed) = simulate_all((first..).take(MORE_AT_ONCE), 3);
-        assert_eq!(failed, [0; 0], "these seeds failed");
-        total.merge(more);
-    }
     let listed =
         EXPECTED.iter().flat_map(|(kind, names)| names.split(' ').map(|it| (*kind, it.into())));
+    let mut further = 300..LAST_SEED;
     for (kind, name) in listed.chain(kinds_of_fault()) {
-        assert!(total.get(kind, &name) > 0, "{name} is not among the {kind}:\n{total}");
+        let may_meet_it = |seed: &u64| {
+            let scenario = scenario_of(*seed);
+            kind != "orders_amid_faults"
+                || scenario.is_attended && scenario.losses == Losses::OfTheFleet
+        };
+        while total.get(kind, &name) == 0 {
+            assert!(!further.is_empty(), "{name} is not among the {kind}:\n{total}");
+            let seeds = further.by_ref().filter(may_meet_it).take(MORE_AT_ONCE);
+            let (more, failed) = simulate_all(seeds, 3);
+            assert_eq!(failed, [0; 0], "these seeds failed");
+            total.merge(more);
+        }
     }
 }
 

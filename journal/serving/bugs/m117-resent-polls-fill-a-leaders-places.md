@@ -14,4 +14,4 @@
 
 **What is left.** The copies are still sent and read. One that makes a detour gets a new id from the follower, so it still takes a place.
 
-**Test.** `forwarded_polls_keep_no_other_request_from_its_leader`, in [`floods.rs`](../../../crates/sim/tests/scripts/floods.rs), lets frames overtake each other again. Without the fix, none of its 200,000 polls is still parked after 3 s. The planted bug is `copies-of-polls-take-places`.
+**Test.** `copies_of_forwarded_polls_take_no_places`, in [`floods.rs`](../../../crates/sim/tests/scripts/floods.rs), lets frames overtake each other again. Without the fix, none of its 200,000 polls is still parked after 3 s. The planted bug is `copies-of-polls-take-places`.

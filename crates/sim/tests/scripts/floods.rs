@@ -132,11 +132,10 @@ fn a_list_of_committees_overtakes_another_credentials_lists() {
     assert!(place < 30, "it was answered after {place} lists");
 }
 
-#[test]
-fn forwarded_polls_keep_no_other_request_from_its_leader() {
-    let mut script = Script::new(Scenario::calm(3, 3, 3));
+/// A poll for each shard that node 0 does not lead, with an open for the same shard.
+fn polls_to_forward(script: &mut Script, shards: u32) -> Vec<(Request, Request)> {
     let mut polls = Vec::new();
-    for shard in 0..3 {
+    for shard in 0..shards {
         script.turn_to(shard);
         let Request::Item { committee, subject, id, .. } = script.open(0, 600_000).reading() else {
             unreachable!()
@@ -145,6 +144,28 @@ fn forwarded_polls_keep_no_other_request_from_its_leader() {
             Request::Item { committee, subject, id, wait_ms: MAX_WAIT_MS, generation_id: None };
         polls.extend((script.replicas(0)[0] != 0).then(|| (poll, script.decision(0).0)));
     }
+    polls
+}
+
+#[test]
+fn forwarded_polls_keep_no_other_request_from_its_leader() {
+    const PLACES: u64 = 200_000;
+    let mut script = Script::new(Scenario::calm(3, 3, 6));
+    let polls = polls_to_forward(&mut script, 6);
+    assert!(polls.len() > 2, "the leaders have room for more polls than node 0");
+    script.world.sleep(1000);
+    let poll = |nth: u64| polls[nth as usize % polls.len()].0.clone();
+    (0..PLACES).for_each(|nth| script.world.submit_after(nth / 100, 0, nth, poll(nth)));
+    script.world.sleep(3000);
+    assert_eq!(script.world.metrics(0).unwrap().forwarded as u64, PLACES);
+    let answer = script.world.call(0, polls[0].1.clone());
+    assert!(answer.is_ok(), "{answer:?}");
+}
+
+#[test]
+fn copies_of_forwarded_polls_take_no_places() {
+    let mut script = Script::new(Scenario::calm(3, 3, 3));
+    let polls = polls_to_forward(&mut script, 3);
     assert_eq!(polls.len(), 2, "node 0 leads one shard");
     // A frame that is overtaken passes for a lost one, so the polls are sent again. They just fit without their copies.
     script.world.sleep(1000);
