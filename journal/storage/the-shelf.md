@@ -49,11 +49,24 @@ Seeds from 1,000,000,000 on order a shelf, and one of their stores is emptied, a
 
 - Seed 1000000083 showed a gap for the retention in a fleet that had none. Letting the age rise had made a cohort, and a cohort that has archived nothing passes for one of an older format. No cohort forms now without a retention. By reading, a young fleet *with* a retention can still show that gap until its first archive, and the checker allows it there.
 - In seed 1000000100 a store was never mended. We had taken every fleet whose proving is open for a drill, but one that was restored without an id serves so for good. While we looked, we saw that the lowest shard could keep the node's one scrubbing job for ever, so shards now take turns.
-- **Seed 1000000152 still fails.** One replica of three is lost, and the same archived records are destroyed on both others. Without a shelf those are computed again from the log. With one, the entries are in the stores, but the checkpoint from which a replay would start is gone. The operator gives up the history, and a confirmed outcome reads `interrupted`. Promise D asks for one good copy of each record, so this is outside it, but a shelf does take that defence away. The cure is to shelve a checkpoint now and then, and to replay from the packs.
+- In seed 1000000152 one replica of three is lost, and the same archived records are destroyed on both others. Without a shelf those are computed again from the log. With one, the entries were in the stores, but the checkpoint from which a replay would start was gone. The operator gave up the history, and a confirmed outcome read `interrupted`. Promise D asks for one good copy of each record, so this was outside it, but a shelf took that defence away. The next section has the cure.
 
 Over the first 20 seeds, the planted bug `shelving-outruns-the-packs` failed one, 1000000011. `refill-skips-a-shelved-archive`, `pack-is-logged-on-the-packers-word` and `silent-store-has-lost-it` failed none of them. Scripts and unit tests are listed for those, and random seeds should be sharpened until they find them too.
 
 The test on real processes first hung for its whole patience. It had read a refusal of its own request for metrics as a zero.
+
+## Replaying from the packs
+
+We first thought that a replay needs a shelved checkpoint. But a node with no retention keeps no old checkpoint either, and replays from the empty log. The packs of such a fleet begin at entry 1, so they allow the same, with no new object, message or state.
+
+| Option | Verdict |
+|---|---|
+| **Replay from the empty log, through the packs and then the node's own entries** | Chosen. It reads what a node without a shelf would read, but from a store |
+| Shelve a checkpoint with each mark | Not built. Replicas keep different checkpoints, so a majority could not compare its bytes as it does a pack's. It also needs its own scrubbing and pruning |
+| Keep one old checkpoint for each cohort on the nodes | Not built. It changes what a base means, and a refill would have to copy them |
+
+A step that reads packs runs on the shelf's lane, and does not take the disk's turn for long reads. Otherwise one slow store would hold up refills. While the stores fail, a replay that needs only the disk takes its place.
+The seed and `an_archive_with_no_good_copy_is_computed_again_from_the_packs` both pass, and both fail with the planted bug `replay-ignores-the-shelf`. We did not time a replay from a real store.
 
 ## Measurements
 
@@ -76,6 +89,7 @@ The manual's table for a year is calculated from the study's bytes for a decisio
 
 - Nobody who did not write it has tried it on real processes. No real cloud store, no TLS endpoint and no shared file system has been tried either.
 - `fleet status` has notes on trouble and on a lag of over a minute. The figures of lag and scrubbing are only in the metrics, since a node's report has a fixed layout.
+- A lost archive cannot be computed again once the packs no longer reach entry 1: after a prune, or if a retention had trimmed the log before the order. That needs one of the two options that were not built. Nor is a base computed from the packs if every copy of it is lost.
 - A replica trims without looking at the stores again. If both lose a pack within the window, only the scrubber's pass can save it.
 - A shard with lost history, or with an entry that no replica has, shelves nothing more. It could pack what it has, and leave a hole.
 - Packs that no list names are never deleted.

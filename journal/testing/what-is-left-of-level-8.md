@@ -37,7 +37,7 @@ Both are built, and each entry ends with what it leaves: [the gate](../payments/
 
 - Nobody but their authors has tried the gate, the page's new jobs or the shelf on real processes, and nobody has redone the 200 vaults from the manual. Stoppers and policies [have been tried](copies-stops-and-keepers-on-real-processes.md).
 - The shelf's cost at the peak has not been measured on a quiet machine, and neither has the gate's rate.
-- With a shelf, seed 1000000152 fails, as the open finds say. In one pair of runs on a busy machine with a window of 10 s, a shelf cost 42% more CPU, where the goal is 5%.
+- In one pair of runs on a busy machine with a window of 10 s, a shelf cost 42% more CPU, where the goal is 5%.
 - Vouchers have no test vector, and no verifier in Python or TypeScript.
 - No second reader has seen the two tests of alerts that now check only the nodes' metrics, or the gate's thief test, which now sends a revoked key's vote once.
 - The new process tests of V20 and V24 in Python and TypeScript have not run 20 times.

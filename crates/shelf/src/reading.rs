@@ -85,6 +85,25 @@ impl Shelf {
         Ok(())
     }
 
+    /// Reads on from the entry `from`, to about `most_bytes`. It may give fewer, or none.
+    pub fn entries(
+        &self,
+        shard: ShardId,
+        list: &List,
+        from: u64,
+        most_bytes: usize,
+    ) -> Result<Vec<Bytes>, Error> {
+        self.fetch(shard, list, from)?;
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        while bytes < most_bytes
+            && let Cached::Entry(entry) = self.cached(list, from + entries.len() as u64)
+        {
+            bytes += entry.len();
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+
     /// Has the stores asked again for what they lacked. Call it every few seconds.
     pub fn forget_losses(&self) {
         self.cache().lost.clear();

@@ -16,7 +16,7 @@
 //! at each start and after each refill or repair, so it also covers what came from a backup or an unaudited peer.
 //! The replica serves meanwhile. `journal/storage/auditing-old-entries.md` has the reasons.
 
-use super::{LoanTag, ask, holders};
+use super::{LoanTag, ask, holders, replica};
 use crate::host::Host;
 use crate::shard::{Group, Shard, Shards};
 use crate::{Job, Stop, format};
@@ -178,10 +178,6 @@ impl Audits {
             audit.answers.entry(run.last).or_default().insert(from, run.compare(supply));
         }
     }
-}
-
-fn replica(shards: &Shards, group: Group) -> Option<&Shard> {
-    shards.get(&group.shard).filter(|it| it.group() == group)
 }
 
 impl Audit {

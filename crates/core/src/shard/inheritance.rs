@@ -45,9 +45,8 @@ impl Inheritance {
             if replay.next_index() > log.last_index() {
                 return Ok(None);
             }
-            let mut first = None;
-            replay
-                .advance(log, STEP_BYTES, Index::MAX, |_, key, _| _ = first.get_or_insert(*key))?;
+            let (entries, mut first) = (log.read(replay.next_index(), STEP_BYTES)?, None);
+            replay.advance(&entries, Index::MAX, |_, key, _| _ = first.get_or_insert(*key))?;
             // Only later releases count entries.
             if first.is_some() || replay.state().progress().index > 0 {
                 *search = Search::Over(first);

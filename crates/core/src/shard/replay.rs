@@ -6,7 +6,7 @@ use crate::{Stop, format};
 use bytes::Bytes;
 use quorate_consensus::Index;
 use quorate_shard::state::ShardState;
-use quorate_store::{Key, Snapshot};
+use quorate_store::Key;
 
 pub(crate) struct Replay {
     state: quorate_shard::Replay,
@@ -32,18 +32,16 @@ impl Replay {
         self.state.next_index()
     }
 
-    /// Applies a few entries, and hands each record that they archive to `archive`, with its entry's index.
+    /// Applies the next entries, and hands each record that they archive to `archive`, with its entry's index.
     /// On reaching the checkpoint at `last` it returns that.
-    /// After [`Stop::Damaged`] nothing has changed, and it may be called again.
     pub fn advance(
         &mut self,
-        log: &Snapshot,
-        max_bytes: usize,
+        records: &[Bytes],
         last: Index,
         mut archive: impl FnMut(Index, &Key, &[u8]),
     ) -> Result<Option<Bytes>, Stop> {
-        for record in log.read(self.next_index(), max_bytes)? {
-            let (entry, _) = format::decode(&record)?;
+        for record in records {
+            let (entry, _) = format::decode(record)?;
             if let Some(checkpoint) = self.state.apply(&entry)? {
                 let (bytes, _) = checkpoint.encode(|slot, id, record| {
                     archive(entry.index, &archive::key(slot, id), record)

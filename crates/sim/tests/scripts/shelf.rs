@@ -8,6 +8,7 @@ use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{FeedQuery, Selection};
 use quorate_protocol::*;
 use quorate_sim::{Backup, Lane, Scenario, Stores};
+use quorate_store::Disk;
 use std::sync::atomic::Ordering::Relaxed;
 
 const WINDOW_MS: u64 = 4000;
@@ -159,6 +160,39 @@ fn each_store_is_mended_from_the_other_and_only_the_loss_of_both_interrupts() {
     script.world.stores.label();
     assert_eq!(script.certify(0, &old), Err(Refusal::Interrupted));
     assert_eq!(script.outcome(0, &old), Ok(Outcome::Approved));
+}
+
+/// As seed 1000000152 did. The stores are down at first, and one replica has no disk.
+#[test]
+fn an_archive_with_no_good_copy_is_computed_again_from_the_packs() {
+    let (mut script, old) = shelved(3);
+    script.add_history(0, 20);
+    let recent = script.approved(0);
+    script.world.sleep(2000);
+    script.set_stores_down([true, true]);
+    script.cut_power(&[0, 1, 2]);
+    for node in [0, 1] {
+        let disk = script.world.machine(node).disk.clone();
+        let archive = disk.files().into_iter().filter(|(path, _)| path.ends_with(".archive"));
+        archive.for_each(|(path, _)| disk.remove(&path).unwrap());
+        disk.sync_dir("log").unwrap();
+    }
+    script.world.machine(2).disk.wipe();
+    script.start(&[0, 1, 2]);
+    script.world.sleep(SHELVED_MS);
+    assert!(script.world.metrics(0).unwrap().health.damaged > 0, "only the packs have its entries");
+
+    script.set_stores_down([false, true]);
+    script.world.sleep(100_000);
+    for node in 0..3 {
+        let metrics = script.world.metrics(node).unwrap();
+        assert_eq!((metrics.health.damaged, metrics.unready), (0, None), "node {node}");
+    }
+    assert_eq!(
+        [&old, &recent].map(|it| script.certify(0, it)),
+        [const { Ok(Outcome::Approved) }; 2]
+    );
+    assert_eq!(script.proofs_in_feed(), (22, Some(GapCause::Restart)));
 }
 
 #[test]

@@ -80,7 +80,7 @@ struct Reach {
 }
 
 impl NodeShelf {
-    fn note_failure(&mut self, now: u64, error: &Error) {
+    pub fn note_failure(&mut self, now: u64, error: &Error) {
         if self.trouble.as_ref().is_none_or(|(_, at)| now >= at + TROUBLE_SHOWN_MS) {
             tracing::warn!(%error, "the shelf has a fault");
         }
