@@ -1,5 +1,6 @@
 //! A revoked key's approval counts only at the deadline, while the others could approve without it.
 
+use crate::reports::{DELAY_MS, locked, pardon, revoking, suspects};
 use crate::shard::*;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
@@ -84,5 +85,54 @@ fn it_counts_at_once_where_waiting_could_save_nothing_and_at_level_7() {
         rejecters.chars().for_each(|by| _ = shard.vote(&item, by, Choice::Reject).unwrap());
         shard.approve(&item, &thief.to_string());
         assert_eq!(shard.tally(&item).approvals, 1);
+    }
+}
+
+/// `a` has opened and approved a decision that outlives the lock, and the revocation of `c` then waits.
+fn in_a_time_lock() -> (Shard, Item, Item) {
+    let mut shard = Shard::of_format(8, Limits::default(), locked(config("abc", 2)));
+    let mut open = shard.opening('a').body;
+    open.terms.deadline_ms += 6 * DELAY_MS;
+    let item = shard.submit_open(&open.sign(key('a'))).unwrap();
+    shard.approve(&item, "a");
+    let revocation = shard.propose('a', revoking("c", locked(config("ab", 2)))).unwrap();
+    assert_eq!(shard.approve(&revocation, "ab"), Outcome::Open);
+    (shard, item, revocation)
+}
+
+#[test]
+fn it_also_waits_while_its_revocation_does() {
+    let (mut shard, item, revocation) = in_a_time_lock();
+    let later = shard.open('a').unwrap();
+    shard.approve(&later, "a");
+    for it in [&item, &later] {
+        assert!(is_deferred(&mut shard, it, 'c'));
+        assert_eq!(shard.approve(it, "b"), Outcome::Approved);
+    }
+    shard.serve(2 * DELAY_MS);
+    assert_eq!(shard.outcome(&revocation), Outcome::Executed);
+    assert_eq!(approvers(&mut shard, &item), ("ab".into(), Clearance::Clear));
+}
+
+/// The thief may be one of those who veto, so only the pardon clears the key.
+#[test]
+fn it_waits_past_a_veto_and_after_a_pardon_counts_when_it_is_sent_again_or_at_the_deadline() {
+    for is_sent_again in [true, false] {
+        let (mut shard, item, revocation) = in_a_time_lock();
+        "bc".chars().for_each(|by| _ = shard.vote(&revocation, by, Choice::Veto).unwrap());
+        assert_eq!(shard.outcome(&revocation), Outcome::Vetoed);
+        assert!(is_deferred(&mut shard, &item, 'c'));
+        let pardon = pardon(&mut shard, suspects("c"), locked(config("abc", 2))).unwrap();
+        shard.approve(&pardon, "ab");
+        shard.serve(2 * DELAY_MS);
+        assert_eq!(
+            (shard.outcome(&pardon), shard.outcome(&item)),
+            (Outcome::Executed, Outcome::Open)
+        );
+        match is_sent_again {
+            true => assert_eq!(shard.approve(&item, "c"), Outcome::Approved),
+            false => shard.wait(6 * DELAY_MS),
+        }
+        assert_eq!(approvers(&mut shard, &item), ("ac".into(), Clearance::Clear));
     }
 }

@@ -116,7 +116,11 @@ fn no_copy_of_a_request_that_was_refused_for_good_takes_effect_after_any_later_s
             }
             let Some(request) = run.request() else { continue };
             let before = run.view();
-            let Err(refusal) = run.shard.run(request.clone()) else {
+            let answer = run.shard.answer_together(vec![request.clone()]).remove(0);
+            if let Err(Failure::Unknown(why)) = &answer {
+                assert!(why.to_string().contains("kept until the deadline"), "seed {seed}: {why}");
+            }
+            let Err(Failure::Refused(refusal)) = answer else {
                 let before = run.view();
                 for (request, refusal) in &refused {
                     run.shard.run_unchecked(request);

@@ -1,8 +1,11 @@
-//! Approvals by revoked keys, which count only at the deadline.
+//! Approvals by suspects, which count only at the deadline.
 //!
 //! The epoch that a decision captured judges it alone, so a key that was revoked since can still approve it.
 //! But an approval that rests on such a key is held for ever. If its vote counted at once, a thief could end
 //! every open decision just before its last honest vote came, and so have them all held.
+//!
+//! The same goes for a key that the committee is held for, as while its revocation waits out a time lock. That
+//! hold outlasts a veto, which may be the thief's. Both kinds of key are called suspects here.
 //!
 //! So the leader logs that vote with no weight, and nothing counts or acknowledges it until the decision
 //! would expire. To every client that looks as if the network had delayed it, so the captured epoch still
@@ -13,6 +16,7 @@ use crate::state::batch::VoteEffect;
 use crate::state::slab::Place;
 use crate::state::votes::{SeatVote, Votes};
 use crate::state::{LogIndex, Serial, ShardState};
+use quorate_crypto::PublicKey;
 use quorate_planted::planted;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Epoch, Seat, Unknown, Vote};
@@ -50,14 +54,20 @@ impl Deferred {
 }
 
 impl ShardState {
-    /// Whether it is an approval by a revoked key, from level 8. No epoch seats a key that it has revoked.
+    /// For a key of the captured epoch. No epoch seats a key that it has revoked.
     #[inline]
-    pub(in crate::state) fn is_by_a_revoked_key(&self, decision: &Decision, vote: &Vote) -> bool {
+    fn is_suspect(&self, decision: &Decision, key: &PublicKey) -> bool {
         let live = self.committee(decision.slot).live();
-        live.number != decision.epoch
+        live.number != decision.epoch && live.epoch.has_revoked(key)
+            || self.is_held_for(decision.slot, key) && !planted!("accused-vote-counts-at-once")
+    }
+
+    /// Whether it is an approval by a suspect, from level 8.
+    #[inline]
+    pub(in crate::state) fn is_by_a_suspect(&self, decision: &Decision, vote: &Vote) -> bool {
+        self.is_suspect(decision, &vote.voter)
             && self.saved.has_v8_entry
             && vote.choice == Choice::Approve
-            && live.epoch.has_revoked(&vote.voter)
             && !planted!("revoked-vote-counts-at-once")
     }
 
@@ -67,26 +77,28 @@ impl ShardState {
         decision: &Decision,
         captured: &Epoch,
     ) -> bool {
-        let (live, jury) = (self.live_in(decision.slot), decision.jury(captured));
+        let jury = decision.jury(captured);
         let is_willing = |seat: &Seat| {
-            !live.has_revoked(&captured.members()[usize::from(*seat)].key)
+            !self.is_suspect(decision, &captured.members()[usize::from(*seat)].key)
                 && decision.votes.choice_of(*seat, false) != Some(Choice::Reject)
         };
         let willing = (0..captured.members().len() as Seat).filter(is_willing);
         let at_best = jury.count_seats(willing.map(|seat| (seat, Choice::Approve)));
-        at_best.outcome == Outcome::Approved && !live.has_revoked(&jury.opener().key)
+        at_best.outcome == Outcome::Approved && !self.is_suspect(decision, &jury.opener().key)
     }
 
     /// The answer to a vote that has been deferred. It may yet count, so it is not refused.
+    /// After its key's pardon, a copy of it counts as any vote does.
     pub(in crate::state) fn check_not_deferred(&self, vote: &Vote) -> Result<(), Unknown> {
         let is_deferred = |(decision, captured): (&Decision, &Epoch)| {
             let seat = captured.seat_of(&vote.voter);
             seat.is_some_and(|seat| self.saved.v8.deferred.has(decision.serial, seat))
+                && self.is_suspect(decision, &vote.voter)
         };
         if vote.choice == Choice::Approve
             && self.decision_of(vote.committee, &vote.id).is_some_and(is_deferred)
         {
-            let reason = "this key is revoked, so its approval is kept until the deadline, and counts then if the decision is still open";
+            let reason = "this key is revoked or may be stolen, so its approval is kept until the deadline, and counts then if the decision is still open";
             return Err(Unknown::Unsettled { reason: reason.into() });
         }
         Ok(())

@@ -8,6 +8,7 @@
 //! Or the search of the [old history](super::old_history) finds a revocation from before level 7.
 
 use crate::state::{Batch, ShardState, Slot};
+use quorate_crypto::PublicKey;
 use quorate_planted::planted;
 use quorate_protocol::fleet::since;
 use quorate_protocol::ledger::{Cause, Hold, Record};
@@ -52,6 +53,15 @@ impl ShardState {
     /// The subjects of a committee's recorded holds.
     pub(super) fn held_subjects(&self, committee: Name) -> impl Iterator<Item = Suspect> {
         self.holds_of(committee).into_iter().flat_map(|it| it.subjects.keys().copied())
+    }
+
+    /// Whether this key is the subject of a recorded hold. Every approval asks this, and nearly always none stands.
+    #[inline]
+    pub(in crate::state) fn is_held_for(&self, slot: Slot, key: &PublicKey) -> bool {
+        !self.saved.v8.holds.standing.is_empty()
+            && self
+                .holds_of(self.live_in(slot).committee())
+                .is_some_and(|it| it.subjects.contains_key(&(*key).into()))
     }
 
     pub(super) fn is_held_for_a_loss(&self, committee: Name) -> bool {
