@@ -167,7 +167,7 @@ class Surfaces:
         token = valid if call.token is None else call.token
         bearer = {"authorization": f"Bearer {token}"} if token else {}
         fleet = self._access.restore or self._access.network
-        return {"quorate-network": fleet, "quorate-understands": "holds"} | bearer
+        return {"quorate-network": fleet, "quorate-understands": "holds, reasons"} | bearer
 
     async def _http(self, call: Call) -> None:
         if call.kind in WRITES:

@@ -76,7 +76,7 @@ export class Transport {
     this.#headers = {
       "content-type": "application/json",
       "quorate-network": cluster.restore ?? cluster.network,
-      "quorate-understands": "holds",
+      "quorate-understands": "holds, reasons",
     };
     this.fleet = fleetOf(cluster);
     this.#nodes = new Nodes(cluster, gateway);

@@ -80,7 +80,7 @@ async function getOnce(path, parameters, signal) {
     response = await fetch(url, {
       signal: AbortSignal.any([signal, timeout]),
       cache: "no-store",
-      headers: { "quorate-understands": "holds" },
+      headers: { "quorate-understands": "holds, reasons" },
     });
     body = await response.json();
   } catch {

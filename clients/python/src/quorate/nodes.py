@@ -16,7 +16,7 @@ HEADERS = {
     "Content-Type": "application/json",
     "Accept-Encoding": "identity",
     "User-Agent": "quorate-python",
-    "Quorate-Understands": "holds",
+    "Quorate-Understands": "holds, reasons",
 }
 
 

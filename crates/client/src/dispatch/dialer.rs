@@ -7,7 +7,7 @@ use hyper_util::rt::TokioIo;
 use quorate_api::pb::{
     InboxQuery, NoticeBatch, RequestBatch, ResponseBatch, quorate_client::QuorateClient,
 };
-use quorate_api::{NETWORK_HEADER, UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS};
+use quorate_api::{NETWORK_HEADER, UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS, UNDERSTANDS_REASONS};
 use quorate_dial::Names;
 use quorate_protocol::NodeId;
 use rustls::{ClientConfig, pki_types::ServerName};
@@ -171,7 +171,8 @@ impl Dialer {
 fn metadata(file: &ClusterFile) -> Result<MetadataMap, ConfigError> {
     let mut metadata = MetadataMap::new();
     metadata.insert(NETWORK_HEADER, file.fleet_id().to_string().parse().expect("hex is ASCII"));
-    metadata.insert(UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS.parse().expect("it is ASCII"));
+    let understood = format!("{UNDERSTANDS_HOLDS}, {UNDERSTANDS_REASONS}");
+    metadata.insert(UNDERSTANDS_HEADER, understood.parse().expect("it is ASCII"));
     if let Some(token) = file.read_token()? {
         let header = format!("Bearer {token}").parse().map_err(|_| ConfigError::Token)?;
         metadata.insert("authorization", header);

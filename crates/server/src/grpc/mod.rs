@@ -114,7 +114,7 @@ impl Services {
         let (message, _share) = self.read(grant, body).await?;
         let decoded = body::parse(message, grant, decode_request).await.map_err(status)?;
         let mut response = self.intake.call(grant, decoded).await;
-        awareness.filter(&mut response.answer);
+        awareness.adapt(&self.intake, grant, &mut response.answer).await;
         let wire: pb::Response = response.to_wire();
         let Err(failure) = response.answer else {
             let reply = framing::encode(&wire);

@@ -270,7 +270,7 @@ impl Feed {
         let (intake, grant, awareness) = (self.intake.clone(), self.grant.clone(), self.awareness);
         let page = async move {
             let mut answer = intake.call(&grant, Ok(Request::Outcomes(query.into()))).await.answer;
-            awareness.filter(&mut answer);
+            awareness.adapt(&intake, &grant, &mut answer).await;
             let bytes = footprint(&answer);
             match answer? {
                 Reply::Outcomes(page) => Ok((page, bytes)),

@@ -20,6 +20,7 @@ use schemars::transform::{RecursiveTransform, Transform};
 use schemars::{JsonSchema, Schema, SchemaGenerator, generate::SchemaSettings};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 const SERVED_BY: HeaderName = HeaderName::from_static("quorate-served-by");
@@ -209,11 +210,22 @@ async fn answer(
 ) -> Response {
     let mut responses = app.intake.call_many(grant, vec![request]).await;
     let bytes = responses.unread();
-    let encoded = grant.account.work_on(bytes, move || {
+    let at_once = grant.account.work_on(bytes, move || {
         let mut response = responses.next().expect("there is one");
-        awareness.filter(&mut response.answer);
-        encode(response)
+        match awareness.adapt_at_once(&mut response.answer) {
+            true => ControlFlow::Break(encode(response)),
+            false => ControlFlow::Continue(response),
+        }
     });
+    let encoded = async {
+        match at_once.await? {
+            ControlFlow::Break(encoded) => Ok(encoded),
+            ControlFlow::Continue(mut response) => {
+                awareness.adapt(&app.intake, grant, &mut response.answer).await;
+                grant.account.work_on(bytes, move || encode(response)).await
+            }
+        }
+    };
     encoded.await.unwrap_or_else(|why| Problem::of(why).into_response())
 }
 

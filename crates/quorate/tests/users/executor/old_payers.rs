@@ -1,4 +1,4 @@
-//! The forms of the feed that a client can ask for, when it does not say that it understands holds.
+//! What a client can ask for, when it does not say that it understands holds or reasons.
 
 use crate::desk::treasury;
 use serde_json::Value;
@@ -33,4 +33,43 @@ fn no_form_of_the_feed_gives_such_a_client_a_proof_during_a_hold() {
     desk.json("quorate rotation propose treasury --revoke carol.pub --approve -k dana.key");
     assert_eq!(proofs(""), [false; 3]);
     assert_eq!(proofs("-H 'quorate-understands: holds'"), [true; 3]);
+}
+
+#[test]
+fn a_client_that_does_not_understand_reasons_gets_proofs_that_verify_without_them() {
+    let desk = treasury("--nodes 1 --shards 1");
+    let url = format!("{}/v1", desk.cluster().node(0).unwrap().http);
+    let json = |command: String| -> Value { desk.ok(&command).parse().unwrap() };
+    // More than the node reads at once.
+    let ids = Vec::from_iter((0..17).map(|nth| {
+        let open = format!("quorate decision open treasury rent --reference {nth} -k alice.key");
+        let id = desk.json(&open)["id"].as_str().unwrap().to_owned();
+        desk.json(&format!("quorate decision reject treasury {id} --reason late -k carol.key"));
+        desk.json(&format!("quorate decision approve treasury {id} -k alice.key -k bob.key"));
+        id
+    }));
+    desk.approve("treasury", "wages", "alice bob");
+    for (understood, kept) in [("holds", 0), ("holds, reasons", 1)] {
+        let get =
+            |path: &str| format!("curl -sS -H 'quorate-understands: {understood}' '{url}/{path}'");
+        let page = json(get("outcomes/0?proofs=true&times=true"));
+        let count = |it: &Value| it.as_array().map_or(0, Vec::len);
+        let counts = page["endings"].as_array().unwrap().iter().map(|it| {
+            ["approvals", "rejections", "voted_ms"].map(|list| count(&it["proof"][list]))
+        });
+        assert_eq!(
+            Vec::from_iter(counts),
+            [vec![[2, kept, 3 * kept]; 17], vec![[2, 0, 2]]].concat()
+        );
+
+        let certificate =
+            json(get(&format!("committees/treasury/decisions/{}/certificate?times=true", ids[16])));
+        assert_eq!(count(&certificate["rejections"]), kept);
+        assert_eq!(certificate["receipt"], page["endings"][16]["proof"]["receipt"]);
+        desk.ok(&format!(
+            "echo '{certificate}' > certificate.json; {} > chain.json",
+            get("committees/treasury/chain")
+        ));
+        desk.ok("quorate verify chain.json certificate.json");
+    }
 }
