@@ -34,6 +34,7 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | Ledger record | 14 | `HoldsRecorded` | `RECORDED_HOLDS` |
 | Ledger record | 15 | `Outcomes` | The log's first entry of level 8 |
 | Ledger record | 16 | `Salvaged` | The log's first entry of level 8 |
+| Ledger record | 17 | `Excused` | `EXCUSED_WITNESSES` |
 | A shard's command | The last | `RecordHolds`, `RecordOutcomes`, `Searched`, `Shelved` | As their records |
 | `Reply`, between nodes | The last | `InHold` | The log's first entry of level 8 |
 | A piece of a salvage | The last | `Witnessed::Hold`, `Witnessed::EveryHold` | `RECORDED_HOLDS` |
@@ -69,6 +70,5 @@ These need no level, since they never pass between nodes or change a stored layo
 | For | Where | Number |
 |---|---|---|
 | Leading zones | Order | 14 in signed bytes. It makes a version of the roster |
-| A dead witness's excuse | Ledger record | `Excuse`, as the next free tag |
 | A rotation that is witnessed before it is active | Ledger record, and `v8::Added` | `Seal`, as the next free tag, and the sealed epochs |
 | Requests of the gate | `Request` and `Reply` in the proto | 90 to 99 |

@@ -24,4 +24,4 @@ pub(crate) use roster::Ordered;
 pub use roster::{FleetError, MAX_NODES, Node, Roster};
 pub use shelf::ShelfTerms;
 pub use spread::{Domain, half_or_more, outlive_any_machine};
-pub use zones::{LEAST_ZONES, fatal_zones, has_enough_zones};
+pub use zones::{LEAST_ZONES, fatal_zones, has_enough_zones, most_excused};

@@ -34,6 +34,20 @@ pub fn fatal_zones<'a, 's>(
     of_the_roster.chain(of_a_shard).map(|(zone, _)| zone).collect()
 }
 
+/// How many of a roster's `nodes` may be [excused](crate::ledger::Record::Excused) at once.
+///
+/// One that returns does not count until it is taken back. So the rest must keep a majority through the loss of
+/// any zone. Below three zones, they keep half of the failures that the fleet could bear.
+pub fn most_excused(nodes: &[Node], replicas: u32) -> usize {
+    let spare = nodes.len().saturating_sub(1) / 2;
+    if !has_enough_zones(nodes, replicas) {
+        return spare / 2;
+    }
+    let mut sizes = BTreeMap::<_, usize>::new();
+    nodes.iter().for_each(|node| *sizes.entry(node.zone()).or_default() += 1);
+    spare.saturating_sub(sizes.into_values().max().unwrap_or(0))
+}
+
 impl Roster {
     /// Its [`fatal_zones`] once every shard is where it is planned. `serving` are its nodes where they
     /// really are, which differs after a restore.

@@ -4,11 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use quorate_protocol::fleet::most_excused;
 use quorate_protocol::ledger::Record;
 use quorate_protocol::{NodeId, ShardId};
 use quorate_store::SimImage;
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::world::{Link, World};
 
@@ -16,10 +17,20 @@ const STEPS: usize = 150;
 
 #[test]
 fn fleets_stay_safe_and_recover() {
-    let seeds = std::env::var("WITNESS_SEEDS").unwrap_or("0..150".into());
+    for_each_seed("0..150", |seed| Run::new(seed).play(Run::step));
+}
+
+/// Any nodes are excused, also living ones and replicas, among all the other faults.
+#[test]
+fn fleets_that_excuse_nodes_stay_safe_and_recover() {
+    for_each_seed("0..70", |seed| Run::new(seed).play(Run::step_with_excuses));
+}
+
+fn for_each_seed(usual: &str, play: fn(u64)) {
+    let seeds = std::env::var("WITNESS_SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("WITNESS_SEEDS is FIRST..END");
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
-        let outcome = std::panic::catch_unwind(|| Run::new(seed).play());
+        let outcome = std::panic::catch_unwind(|| play(seed));
         assert!(outcome.is_ok(), "seed {seed} failed");
     }
 }
@@ -47,9 +58,9 @@ impl Run {
         Self { world, backups: BTreeMap::new(), lost: BTreeSet::new(), rosters }
     }
 
-    fn play(mut self) {
+    fn play(mut self, step: fn(&mut Self)) {
         for _ in 0..STEPS {
-            self.step();
+            step(&mut self);
             let pause = *[0, 1, 3, 10, 30, 100, 1_000].choose(&mut self.world.rng).unwrap();
             self.world.run(pause);
         }
@@ -104,6 +115,91 @@ impl Run {
             95.. if is_serving => self.adopt_roster(shard),
             _ => {}
         }
+    }
+
+    fn step_with_excuses(&mut self) {
+        let world = &mut self.world;
+        let shard = world.rng.random_range(0..world.shards.len() as ShardId);
+        match world.rng.random_range(0..100) {
+            0..8 if world.shards[shard as usize].is_at_rest() => _ = self.excuse(shard),
+            8..14 => self.lose_a_bare_majority(shard),
+            _ => self.step(),
+        }
+    }
+
+    fn excuse(&mut self, shard: ShardId) -> BTreeSet<NodeId> {
+        let world = &mut self.world;
+        let witness = world.witness(world.shards[shard as usize].leader.unwrap());
+        let roster = witness.roster_at(witness.accepted(shard).witnesses()).unwrap();
+        let count = world.rng.random_range(0..=most_excused(roster.nodes(), 1));
+        let nodes = roster.nodes().choose_multiple(&mut world.rng, count).map(|it| it.id);
+        let nodes = BTreeSet::from_iter(nodes);
+        world.append(shard, Record::Excused(nodes.clone()));
+        nodes
+    }
+
+    /// The leader alone stores an excuse, and stops. Another goes on without it, under a new ballot.
+    fn orphan_an_excuse(&mut self, shard: ShardId, leader: NodeId) -> BTreeSet<NodeId> {
+        let length = self.world.shards[shard as usize].head().length;
+        self.world.isolate([leader]);
+        let nodes = self.excuse(shard);
+        self.world.run(100);
+        self.world.stop(leader);
+        self.world.lose_records(shard, length);
+        nodes
+    }
+
+    /// A record reaches a bare majority that includes the excused. Then the power fails, as many of those
+    /// disks go back as may, and the excused stay down.
+    fn lose_a_bare_majority(&mut self, shard: ShardId) {
+        self.world.heal();
+        self.start_stopped(self.world.hosts.len());
+        self.elect(shard);
+        self.world.run(3000);
+        let it = &self.world.shards[shard as usize];
+        let Some(mut leader) = it.leader.filter(|_| it.is_at_rest()) else { return };
+        let mut excused = self.world.witness(leader).accepted(shard).absentees().clone();
+        let mut side =
+            Vec::from_iter(self.world.witness(leader).roster().nodes().iter().map(|it| it.id));
+        let most = side.len() / 2 + 1;
+        self.backups.extend(
+            self.world.nodes().map(|it| (it, self.world.hosts[it as usize].disk.snapshot())),
+        );
+        if self.world.rng.random_bool(0.3) {
+            excused = self.orphan_an_excuse(shard, leader);
+            let voters = &self.world.shards[shard as usize].placement.voters;
+            side.retain(|it| *it != leader);
+            leader = *voters.iter().find(|it| **it != leader).unwrap();
+        }
+        let world = &mut self.world;
+        side.shuffle(&mut world.rng);
+        side.sort_by_key(|it| (*it != leader, !excused.contains(it)));
+        side.truncate(most);
+        world.isolate(side.clone());
+        world.elect(shard, leader);
+        world.run(2000);
+        if world.shards[shard as usize].is_serving() {
+            if world.rng.random() {
+                world.append(shard, Record::Excused(BTreeSet::new()));
+            }
+            world.rotate(shard);
+            world.run(2000);
+        }
+
+        side.retain(|it| !excused.contains(it));
+        while !side.is_empty() && !self.is_within_bounds(&side) {
+            side.pop();
+        }
+        let world = &mut self.world;
+        world.nodes().for_each(|node| world.stop(node));
+        side.iter().for_each(|it| world.hosts[*it as usize].disk.restore(&self.backups[it]));
+        self.lost.extend(side);
+        (0..world.shards.len()).for_each(|it| world.lose_records(it as ShardId, 0));
+        world.drop_packets_in_flight();
+        world.heal();
+        world.nodes().filter(|it| !excused.contains(it)).for_each(|node| world.start(node));
+        self.elect(shard);
+        self.world.run(2000);
     }
 
     fn elect(&mut self, shard: ShardId) {
