@@ -74,3 +74,5 @@ That happens only after most of a shard has been rolled back across an election,
 
 Writing the test showed a sibling with no election in it. The machines resume, a reader is served, and then the disks of the first branch come back, with an item that had only opened there. Terms and outcomes agree, so the reader's own date is believed.
 `a_list_has_what_only_opened_on_an_earlier_branch_of_the_same_term` is expected to fail. A cure needs a new field in the bookmark. It could name the last item that had opened, with its date: a list would begin there, and cover the whole generation if the shard lacks that item.
+
+That was not the cure in the end. [Hashing the opens](../hashing-the-opens.md) has the one that was built, and the test passes.

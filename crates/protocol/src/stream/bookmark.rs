@@ -169,7 +169,7 @@ impl Bookmark {
             let ladder = trail.strand.ladder.cut_to(1 + room * RUNGS_PER_ANCESTOR);
             let (top, hashes): (u64, _) = ladder.into();
             strands.push((top ^ number, hashes, trail.strand.fence_ms));
-            trails.push(Trail { ancestors: kept.copied().collect(), ..trail });
+            trails.push(Trail { ancestors: kept.copied().collect(), opens: None, ..trail });
         }
         let mut bytes = postcard::to_stdvec(&runs).expect("it serialises");
         if trails.iter().any(|it| *it != Trail::default()) {
@@ -226,9 +226,10 @@ impl fmt::Display for Bookmark {
         });
         if *trail != Trail::default() {
             let mut bytes = postcard::to_stdvec(trail).expect("it serialises");
-            if trail.strand != Strand::default() {
+            if trail.strand != Strand::default() || trail.opens.is_some() {
                 append(&trail.strand, &mut bytes);
             }
+            bytes.extend(trail.opens.into_iter().flat_map(u32::to_be_bytes));
             rest = rest + "_" + &hex::encode(bytes);
         }
         if rest.is_empty() {
@@ -275,7 +276,9 @@ impl Bookmark {
             let strand;
             (self.trail, strand) = postcard::take_from_bytes(&bytes).ok()?;
             if !strand.is_empty() {
-                self.trail.strand = postcard::from_bytes(strand).ok()?;
+                let opens;
+                (self.trail.strand, opens) = postcard::take_from_bytes(strand).ok()?;
+                self.trail.opens = opens.first_chunk().copied().map(u32::from_be_bytes);
             }
         }
         if let Some((_, number)) = old_start.rsplit_once('-') {

@@ -72,6 +72,9 @@ pub struct Trail {
     /// It is stored after the rest, where a client of 0.8.0 passes over it.
     #[serde(skip)]
     pub strand: Strand,
+    /// A hash of all that had opened, from level 8. It is stored last, where a client of 0.9.0 passes over it.
+    #[serde(skip)]
+    pub opens: Option<u32>,
 }
 
 /// What tells apart two histories of one generation. It is empty below level 7.

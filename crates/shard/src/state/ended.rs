@@ -8,8 +8,8 @@ use super::Slot;
 use super::decision::Decision;
 use super::ids::IdIndex;
 use super::stored::Row;
-use quorate_protocol::Id;
 use quorate_protocol::stream::OutcomesHash;
+use quorate_protocol::{Id, Millis};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -74,10 +74,15 @@ impl Ended {
         self.full.front().map_or(&self.filling, |block| block).after
     }
 
-    pub fn push(&mut self, decision: &Decision, hash_before: Option<OutcomesHash>) {
+    pub fn push(
+        &mut self,
+        decision: &Decision,
+        hash_before: Option<OutcomesHash>,
+        opens_since_ms: Option<Millis>,
+    ) {
         let number = self.last() + 1;
         self.append(&decision.id, |to| match hash_before {
-            Some(before) => Row::encode_hashed(decision, number, before, to),
+            Some(before) => Row::encode_hashed(decision, number, before, opens_since_ms, to),
             None => Row::encode(decision, number, to),
         });
     }

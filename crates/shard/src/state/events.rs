@@ -201,6 +201,9 @@ impl ShardState {
         id: Id,
         outcome: Outcome,
     ) {
+        if outcome == Outcome::Open {
+            self.note_open(slot, &id);
+        }
         self.record_event(EventRecord::Decision { slot, epoch, id, outcome });
     }
 

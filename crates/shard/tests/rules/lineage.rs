@@ -121,7 +121,6 @@ fn so_it_has_if_that_tail_has_only_opened_an_item() {
 
 /// The machines resumed with their memory, a reader was served, and then the disks of the first branch came back.
 #[test]
-#[should_panic(expected = "open bug D2: ")]
 fn a_list_has_what_only_opened_on_an_earlier_branch_of_the_same_term() {
     let [mut first, mut resumed] = copies();
     let unseen = first.open('a').unwrap().id;
@@ -130,7 +129,95 @@ fn a_list_has_what_only_opened_on_an_earlier_branch_of_the_same_term() {
     first.now += 9000;
     recover(&mut first, 2);
     let since = locate(&mut first, resumed.state.bookmark());
-    assert!(since.is_new(&unseen, opened_ms), "open bug D2: {since:?}");
+    assert!(since.is_new(&unseen, opened_ms), "{since:?}");
+}
+
+/// Where to list from, for a reader that keeps its bookmark as text.
+fn locate_saved(shard: &mut Shard, bookmark: Bookmark) -> Located {
+    locate(shard, bookmark.to_string().parse().unwrap())
+}
+
+fn lists(since: &Located, (id, opened_ms): (Id, Millis)) -> bool {
+    since.from_ms <= opened_ms && since.is_new(&id, opened_ms)
+}
+
+/// More than the shard remembers one by one.
+fn approve_many(shard: &mut Shard) {
+    (0..70).for_each(|_| _ = approve(shard));
+}
+
+#[test]
+fn so_it_has_whatever_either_branch_went_on_to_do() {
+    #[derive(Debug, Clone, Copy)]
+    enum Then {
+        Nothing,
+        Open,
+        Approve,
+        /// Both branches end the same decision, under the same number.
+        EndTheOldOne,
+    }
+    for then in [Then::Nothing, Then::Open, Then::Approve, Then::EndTheOldOne] {
+        for case in 0..8 {
+            let [is_busy, is_archived, has_restarted] = [1, 2, 4].map(|bit| case & bit != 0);
+            let [(mut first, old), (mut resumed, _)] = copies().map(|mut shard| {
+                let old = shard.open('a').unwrap();
+                shard.wait(10);
+                (shard, old)
+            });
+            let unseen = (first.open('a').unwrap().id, first.now);
+            first.wait(10);
+            resumed.wait(5000);
+            match then {
+                Then::Nothing => {}
+                Then::Open => drop(resumed.open('a').unwrap()),
+                Then::Approve => drop(approve(&mut resumed)),
+                Then::EndTheOldOne => {
+                    for shard in [&mut first, &mut resumed] {
+                        shard.approve(&old, "a");
+                    }
+                }
+            }
+            is_busy.then(|| approve_many(&mut first));
+            is_archived.then(|| first.restart());
+            has_restarted.then(|| recover(&mut first, 2));
+            let since = locate_saved(&mut first, resumed.state.bookmark());
+            assert!(lists(&since, unseen), "{then:?}, {case}: {since:?}");
+        }
+    }
+}
+
+#[test]
+fn so_it_has_a_proposal() {
+    for is_busy in [false, true] {
+        let [mut first, mut resumed] = copies();
+        let unseen = (first.propose('a', config("ab", 1)).unwrap().id, first.now);
+        first.wait(10);
+        is_busy.then(|| approve_many(&mut first));
+        resumed.wait(5000);
+        assert!(lists(&locate_saved(&mut first, resumed.state.bookmark()), unseen));
+    }
+}
+
+#[test]
+fn on_one_branch_no_decision_is_listed_again_that_had_ended() {
+    for case in 0..4 {
+        let [is_busy, is_archived] = [1, 2].map(|bit| case & bit != 0);
+        let [mut shard] = copies();
+        let ended = (approve(&mut shard), shard.now);
+        shard.wait(10);
+        let open = (shard.open('a').unwrap().id, shard.now);
+        shard.wait(10);
+        let bookmark = shard.state.bookmark();
+        let new = (approve(&mut shard), shard.now);
+        is_busy.then(|| approve_many(&mut shard));
+        is_archived.then(|| shard.restart());
+        let since = locate_saved(&mut shard, bookmark);
+        assert_eq!([ended, open, new].map(|it| lists(&since, it)), [false, is_busy, true]);
+        assert_eq!(since.gap, None);
+        let mut of_0_9_0 = bookmark;
+        of_0_9_0.trail.opens = None;
+        assert_eq!(locate_saved(&mut shard, of_0_9_0).from_ms, bookmark.time_ms);
+    }
 }
 
 #[test]

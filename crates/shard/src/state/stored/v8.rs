@@ -16,6 +16,7 @@ pub(in crate::state) struct Added {
     pub deferred: crate::state::decision::deferred::Deferred,
     pub unsearched: crate::state::reports::Unsearched,
     pub shelving: crate::state::Shelving,
+    pub opens: crate::state::lineage::Opens,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {

@@ -167,11 +167,27 @@ impl ShardState {
             self.agreement(&bookmark.trail.strand.ladder, at, claimed);
         let page = Page {
             located: self.located(bookmark, has_parted && through < claimed),
-            unless: unchecked.map(|rung| (rung, self.shelf(), self.located(bookmark, true))),
+            unless: unchecked.map(|rung| (rung, self.located(bookmark, true))),
+            unproved: self.unproved(bookmark, through),
+            shelf: self.shelf(),
             recall: self.recall(),
             trims: self.known_trims(),
         };
         self.hand_to_reader(super::Page::Located(page.into()), 0)
+    }
+
+    /// Where the opens begin that a reader may lack, whatever its date. It shares the outcomes `through` that one.
+    fn unproved(&self, bookmark: &Bookmark, through: OutcomeNumber) -> Option<Unproved> {
+        // A client of 0.9.0 keeps no hash of opens.
+        let hash = bookmark.trail.opens.filter(|_| !planted!("list-believes-its-date"))?;
+        let row = self.row(Search { state: self, bookmark }.fork()?.at);
+        let after = self.saved.recovery.continuity.past_holes(through);
+        let from_ms = match self.saved.v8.opens.passed_by(hash, row.number) {
+            None if after < row.inherited => Some(row.first_ms),
+            None => self.date_of_opens_after(after),
+            exact => exact,
+        };
+        Some(Unproved { from_ms, after, first_ms: row.first_ms })
     }
 
     /// Hashes do not say when two histories have parted, so then all of that generation may be new.
@@ -194,11 +210,22 @@ impl ShardState {
     }
 }
 
+/// The first opens, in the last generation of both, that no hash proves a reader to have passed.
+struct Unproved {
+    /// Their date, unless only the archive has it, in the row that follows the outcome `after`.
+    from_ms: Option<Millis>,
+    after: OutcomeNumber,
+    /// That generation's first date.
+    first_ms: Millis,
+}
+
 /// An answer that has yet to allow for what has left the archive.
 pub(super) struct Page {
     located: Located,
     /// The answer instead, if the archive has another hash at this rung.
-    unless: Option<(Rung, Shelf, Located)>,
+    unless: Option<(Rung, Located)>,
+    unproved: Option<Unproved>,
+    shelf: Shelf,
     recall: Recall,
     trims: KnownTrims,
 }
@@ -206,7 +233,7 @@ pub(super) struct Page {
 impl Page {
     pub fn finish(&self, windows: &mut Windows, archive: &impl ArchiveReader) -> Answer {
         let mut located = match &self.unless {
-            Some((rung, shelf, it)) if windows.contradict(*rung, shelf, archive)? => it.clone(),
+            Some((rung, it)) if windows.contradict(*rung, &self.shelf, archive)? => it.clone(),
             _ => self.located.clone(),
         };
         let dropped_ms = self.trims.dropped(&self.recall, archive)?.map(|it| it.date_ms);
@@ -214,6 +241,15 @@ impl Page {
             located.gap = Some(GapCause::Loss);
         } else if dropped_ms >= Some(located.from_ms) && located.gap != Some(GapCause::Loss) {
             located.gap = Some(GapCause::Retention);
+        }
+        // This comes last, since to list an item again is no sign that one is missing.
+        if let Some(Unproved { from_ms, after, first_ms }) = self.unproved {
+            let from_ms = match from_ms {
+                Some(from_ms) => from_ms,
+                None => windows.date_of_opens_after(after, &self.shelf, archive)?,
+            };
+            located.shared_ms = located.shared_ms.min(from_ms.max(first_ms));
+            located.from_ms = located.from_ms.min(located.shared_ms);
         }
         Ok(Reply::Located(located.into()))
     }

@@ -164,6 +164,18 @@ impl Windows {
         Ok(next.is_some_and(|(_, row)| row.hash_before() != hash))
     }
 
+    /// Nothing that opened after the outcome `number` is older than this.
+    pub fn date_of_opens_after(
+        &mut self,
+        number: OutcomeNumber,
+        shelf: &Shelf,
+        archive: &impl ArchiveReader,
+    ) -> Result<Millis, Failure> {
+        let window = self.find(number + 1, shelf, archive)?;
+        let next = window.and_then(|it| it.rows_from(number + 1).next());
+        Ok(next.map_or(0, |(_, row)| row.opens_since_ms().unwrap_or(Millis::MAX)))
+    }
+
     /// A window with the least outcome from `number` on that the archive has, if it has any. That is
     /// `number`, unless history has been dropped.
     pub fn find(
