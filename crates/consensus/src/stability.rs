@@ -186,6 +186,11 @@ impl Claimant {
         self.has_unwritten_news |= self.claims.unclaimed.take_if(|it| *it == LOST).is_some();
     }
 
+    /// Notes that the entries which it is about to write are of an abandoned log.
+    pub fn abandon(&mut self) {
+        self.claims.abandon();
+    }
+
     pub fn is_abandoned(&self) -> bool {
         self.claims.are_abandoned()
     }

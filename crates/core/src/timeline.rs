@@ -1,7 +1,7 @@
 //! The operator's part where disks from two timelines have met: seeing both, and giving one up.
 
 use crate::host::Host;
-use crate::shard::{Group, abandon, beginning_on_disk, head_of, is_abandoned};
+use crate::shard::{Group, Shards, abandon, beginning_on_disk, head_of, is_abandoned};
 use crate::stop::unless_damaged;
 use crate::{LOG_DIR, Stop};
 use quorate_protocol::ShardId;
@@ -34,6 +34,12 @@ pub(crate) fn branches(host: &Host) -> Vec<Branch> {
         };
     let shards = host.witness.unsure().iter().copied();
     shards.filter_map(|it| describe(it, host.witness.fork(it)?).ok()).take(MOST_BRANCHES).collect()
+}
+
+/// Tells the witness which logs here were given up, so that no worse one leads while they are left.
+pub(crate) fn name_spare_logs(host: &mut Host, shards: &Shards) {
+    let logs = shards.iter().filter_map(|(shard, it)| Some((*shard, it.raft().spare_log()?)));
+    host.witness.set_spare_logs(logs.map(|(shard, it)| (shard, (it.term, it.index))).collect());
 }
 
 /// Sets aside the ledgers that a stopped node holds of `shards`, out of the network's `count`, and every

@@ -1,7 +1,7 @@
 //! The state that every role of a witness works on.
 
 use quorate_planted::planted;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use quorate_protocol::fleet::SignedOrder;
@@ -15,6 +15,7 @@ use crate::ledger::{Ledgers, Stamp};
 use crate::message::{Ask, Offer};
 use crate::relay::peers::Peers;
 use crate::relay::waves::{WaveId, Waves};
+use crate::sweep::LogEnd;
 use crate::{Error, Event};
 
 pub(crate) struct Context {
@@ -24,6 +25,8 @@ pub(crate) struct Context {
     pub rng: SmallRng,
     pub ledgers: Ledgers,
     pub fleet: Fleet,
+    /// See [`Witness::set_spare_logs`](crate::Witness::set_spare_logs).
+    pub spare_logs: BTreeMap<ShardId, LogEnd>,
     pub inheritance: Inheritance,
     pub peers: Peers,
     pub waves: Waves,

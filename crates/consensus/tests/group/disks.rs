@@ -126,6 +126,28 @@ fn an_abandoned_log_follows_no_live_leader_though_it_seems_to_match() {
 }
 
 #[test]
+fn part_of_an_abandoned_log_does_not_outrank_the_whole() {
+    let mut group = Group::led_by_a(3, 3);
+    group.commit(A, "x");
+    group.run(LONG);
+    let mut disk = group.copy_disk(A);
+    disk.hard_state.claims.abandon();
+    group.restore(A, disk);
+    [B, C].into_iter().for_each(|id| group.restore(id, Disk::default()));
+    ALL.into_iter().for_each(|id| group.raft(id).seek_last_resorts(true));
+    assert!(group.a_wins());
+    group.heal();
+    group.wait("B has entries", |it| it.running(B).unwrap().raft.last_index() > 0);
+    group.route(|_| Fate::Lost);
+    group.run(LONG);
+    group.restart(A);
+    group.sweep_ms = u32::MAX.into();
+    assert!(group.a_wins());
+    group.raft(A).yield_to_later_life(|_| Ok::<_, ()>(true)).unwrap();
+    assert!(!group.raft(A).is_contradicted());
+}
+
+#[test]
 fn an_abandoned_log_leads_only_if_no_elector_has_another() {
     for abandoned in [&ALL[..2], &ALL] {
         let (mut group, disks) = Group::after_a_power_cut();

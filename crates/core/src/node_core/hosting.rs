@@ -8,6 +8,7 @@ use crate::repair::Need;
 use crate::rewind::GREET_EVERY_MS;
 use crate::shard::{Group, Shard, holds, is_abandoned};
 use crate::stop::unless_damaged;
+use crate::timeline;
 use quorate_consensus::Position;
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::{NodeId, ShardId};
@@ -90,6 +91,7 @@ impl Core {
         for shard in 0..self.host.settings.charter.shards {
             self.follow_placement(shard, &self.host.witness.placement(shard))?;
         }
+        timeline::name_spare_logs(&mut self.host, &self.shards);
         // Not before the replicas know of a write-off, or they would report that it leaves them stuck.
         crate::fleet::publish_status(&mut self.host, &self.shards);
         Ok(())
@@ -194,6 +196,7 @@ impl Core {
             tracing::info!(shard, "the shard has left this node");
             host.disk.store.drop_group(retired.group().id());
         }
+        timeline::name_spare_logs(host, shards);
         Ok(())
     }
 }

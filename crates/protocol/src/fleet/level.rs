@@ -45,6 +45,9 @@ pub mod since {
     /// An epoch may have a policy's hash and stoppers, and a rejection a reason.
     pub const GOVERNED_PAYMENTS: Level = 8;
 
+    /// Of the logs that were given up the best leads, even from a node that its shard has left.
+    pub const LAST_RESORTS: Level = 8;
+
     /// The fleet committee may order that old log entries move to a shelf.
     pub const SHELF: Level = 8;
 

@@ -81,13 +81,19 @@ impl Cuts {
 }
 
 impl ShardState {
+    /// Whether an election in the log says that its timeline was given up, and no adoption has followed.
+    pub fn is_given_up(&self) -> bool {
+        self.saved.v8.is_given_up
+    }
+
     /// Compares the log with the fleet's ledger. None leaves just what is archived. An operator has said
-    /// that they differ if it `is_given_up`.
+    /// that they differ if it `is_given_up`, or if an election in the log says so.
     pub fn parting<V: Evidence>(
         &self,
         evidence: &V,
         is_given_up: bool,
     ) -> Result<Option<Parting>, V::Error> {
+        let is_given_up = is_given_up || self.is_given_up();
         if !self.saved.has_v8_entry || planted!("timelines-believe-counts") {
             return self.parting_by_counts(evidence, is_given_up);
         }

@@ -34,6 +34,7 @@ fn holding(round: u64, records: &[Record]) -> Context {
         rng: SmallRng::seed_from_u64(0),
         inheritance: Inheritance::of(&fleet, &ledgers),
         fleet,
+        spare_logs: BTreeMap::new(),
         ledgers,
         peers: Peers::new(0, 0, 5),
         waves: Default::default(),

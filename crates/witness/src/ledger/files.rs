@@ -195,5 +195,8 @@ pub fn give_up_timeline(store: &mut Store, shards: &[ShardId], count: u32) -> Re
         store.set_aside(group)?;
         store.drop_group(group);
     }
+    for shard in shards {
+        State { is_given_up: true, ..State::default() }.write(store, *shard);
+    }
     store.flush()
 }

@@ -25,18 +25,28 @@ pub(super) struct State {
     /// Those in the two prefixes.
     #[serde(skip)]
     pub ticks: [Ticks; 2],
+    /// See [`Ledger::is_given_up`](super::Ledger::is_given_up). It trails the rest, where 0.9.0 does not look.
+    #[serde(skip)]
+    pub is_given_up: bool,
 }
 
 impl State {
     pub fn read(store: &Store, shard: ShardId) -> Result<Self, Error> {
         match store.state(shard.into()) {
             [] => Ok(Self::default()),
-            bytes => decode_with_ticks(bytes).map(|(ticks, rest)| Self { ticks, ..rest }),
+            bytes => {
+                let (ticks, (rest, is_given_up)) = decode_with_ticks(bytes).or_else(|_| {
+                    decode_with_ticks(bytes).map(|(ticks, rest)| (ticks, (rest, false)))
+                })?;
+                Ok(Self { ticks, is_given_up, ..rest })
+            }
         }
     }
 
     pub fn write(&self, store: &mut Store, shard: ShardId) {
-        store.set_state(shard.into(), &encode_with_ticks(self.ticks, self));
+        let mut bytes = encode_with_ticks(self.ticks, self);
+        bytes.extend(self.is_given_up.then_some(1));
+        store.set_state(shard.into(), &bytes);
     }
 
     /// The accepted one, and the witnessed one.

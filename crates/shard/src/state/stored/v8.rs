@@ -17,6 +17,7 @@ pub(in crate::state) struct Added {
     pub unsearched: crate::state::reports::Unsearched,
     pub shelving: crate::state::Shelving,
     pub opens: crate::state::lineage::Opens,
+    pub is_given_up: bool,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {

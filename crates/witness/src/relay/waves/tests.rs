@@ -65,7 +65,15 @@ impl Relay {
     fn advance(&mut self, now: u64) -> BTreeSet<NodeId> {
         let Self { ledgers, fleet, .. } = self;
         let (me, status) = (self.peers.me, &Default::default());
-        let mut responder = Responder { me, start: 1, is_blank: false, ledgers, fleet, status };
+        let mut responder = Responder {
+            me,
+            start: 1,
+            is_blank: false,
+            ledgers,
+            fleet,
+            status,
+            spare_logs: &Default::default(),
+        };
         self.waves.advance(now, &mut self.peers, &mut responder);
         let before = self.handed.len();
         for (to, body) in self.peers.outbox.drain(..) {
