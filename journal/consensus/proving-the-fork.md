@@ -65,8 +65,6 @@ Both are in [the promises](../../docs/promises.md#if-a-timeline-is-given-up), an
 - **The last interval.** An approval comes just before the copy, or just after it on the abandoned side. The abandoned logs are the same, and the kept side has had nothing witnessed that depends on it.
 - **No log.** A hash cannot give back a decision.
 
-A log that is left only on nodes which the kept timeline's shard has moved off is not used, though its bytes are set aside. That is a choice of [M38's fix](bugs/m38-an-old-log-outranks-a-move.md), and the [open finds](../testing/open-finds.md) have it.
-
 ## Checks
 
 Both expected failures pass unchanged, and so does V3's schedule. The random forks now demand their past after resumed machines too, and draw changes of leader and late rotations. Ordinary seeds draw waits of 0.1, 1, 5 and 60 s, and the 1,500 from 810000000 pass.
@@ -120,18 +118,5 @@ Otherwise the two executions in `a_fork_at_level_7_is_judged_by_counts` leave th
 
 ## A log on a node that the shard has left
 
-This is still open, and `a_log_on_a_node_that_the_shard_has_left_keeps_the_past_too` is expected to fail. Commit `78ebdfb0` has a cure, which the next commit takes out again.
-
-- A replica with an abandoned log stands for election even if it is no member, and an empty leader steps down when it polls.
-- A leader with an empty log sweeps with a new request, which a node with such a log does not answer. After a fork the sweep needs every node, so the empty log cannot begin the shard anew first.
-- The winner hands over only once it has logged its beginning, since it alone knows that its log was given up.
-
-With it, all 20 seeds of that test pass. Without the second rule 10 fail, and without the third 7.
-Two earlier ideas were dropped on paper. A pause before an empty log may lead loses the past on a slow node. Holding back every promise until the voters have been polled can wait for ever, if a move is logged and not yet witnessed.
-
-It was taken out because it changes elections, and the machine was too busy to run the simulator's seeds on it. To finish it:
-
-1. Revert the commit that took it out, and make the test an ordinary one.
-2. Put the outsider's standing behind level 8, and give both rules a constant of their own in `fleet::since`.
-3. List its two planted bugs, `timelines-empty-log-wins` and `timelines-outsider-leaves-at-once`.
-4. Have the design attacked, and run the simulator and the tests of consensus. Look at a winner that dies before its salvage, and at two outsiders of which the shorter log wins.
+The kept timeline can have moved the shard off every node that has a log in the abandoned one. Its voters were then empty, elected one of their own, and began anew with no past.
+From level 8 [the best abandoned log leads, wherever it is](the-best-last-resort.md).

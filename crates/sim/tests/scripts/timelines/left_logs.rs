@@ -142,27 +142,35 @@ fn a_kept_majority_that_never_stopped_waits_for_the_log() {
 }
 
 /// The power goes at some moment between the first entries that a voter gets and the salvage.
+fn kill_the_winner(seed: u64) {
+    let mut left = Left::new(seed, 9);
+    left.give_up_all_others();
+    left.start_with_late(&left.old.clone());
+    let Left { script, rng, voters, old, .. } = &mut left;
+    let has_entries =
+        |it: &Script, id| it.world.replica(id, 0).is_some_and(|it| it.last_index() > 0);
+    let deadline = script.world.now() + 60_000;
+    while !voters.iter().any(|id| has_entries(script, *id)) {
+        assert!(script.world.now() < deadline, "no log has won");
+        script.world.sleep(1);
+    }
+    script.world.sleep(rng.random_range(0..12));
+    let dead = if rng.random() { old.clone() } else { script.others(&[]) };
+    script.cut_power(&dead);
+    script.world.sleep(pick(rng, &[0, 2000]));
+    script.start(&dead);
+    left.assert_keeps_the_past();
+}
+
 #[test]
 fn the_winner_may_die_before_its_salvage() {
-    play_each("0..16", |seed| {
-        let mut left = Left::new(seed, 9);
-        left.give_up_all_others();
-        left.start_with_late(&left.old.clone());
-        let Left { script, rng, voters, old, .. } = &mut left;
-        let has_entries =
-            |it: &Script, id| it.world.replica(id, 0).is_some_and(|it| it.last_index() > 0);
-        let deadline = script.world.now() + 60_000;
-        while !voters.iter().any(|id| has_entries(script, *id)) {
-            assert!(script.world.now() < deadline, "no log has won");
-            script.world.sleep(1);
-        }
-        script.world.sleep(rng.random_range(0..12));
-        let dead = if rng.random() { old.clone() } else { script.others(&[]) };
-        script.cut_power(&dead);
-        script.world.sleep(pick(rng, &[0, 2000]));
-        script.start(&dead);
-        left.assert_keeps_the_past();
-    });
+    play_each("0..16", kill_the_winner);
+}
+
+/// One voter is sure, wins an election by all, and drops the dead winner's first entry.
+#[test]
+fn its_successor_says_again_that_the_log_was_given_up() {
+    kill_the_winner(106);
 }
 
 #[test]
