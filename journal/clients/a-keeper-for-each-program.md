@@ -33,7 +33,7 @@ Each program takes two more forks and two more process ids. They share the daemo
 
 ## What it does not do
 
-A process of the same user can seek out its keeper and kill it, as it always could the guard. It can also have another service do its work. Both hand the transfer on by intent, which is [past the bounds](../../docs/promises.md#a-payer-that-fails).
+A process can have another service do its work, which is [past the bounds](../../docs/promises.md#a-payer-that-fails). A keeper can also be killed, and [a later entry](when-a-keeper-is-killed.md) deals with that.
 
 ## Tests
 

@@ -1,12 +1,14 @@
 //! A process that outlives its parent, and then ends the programs that are left.
 
+use crate::orphans::OwnChild;
 use crate::processes::{end_sessions, keep_inhabited};
 use rustix::process::Pid;
 use std::collections::{HashMap, HashSet};
 use std::io::{self, PipeWriter, Read, Write};
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::{fs::File, process::Stdio, thread, time::Duration};
-use tokio::process::{Child, Command};
+use tokio::process::Command;
 
 /// How often the guard forgets the sessions that have emptied, whose ids may then be given out again.
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -23,17 +25,36 @@ pub(crate) enum News {
     Gone,
 }
 
+/// The files by which a daemon's successor knows that one of its programs may still run.
+pub struct Locks {
+    /// It is locked, and the guard holds it until it has ended every program.
+    pub daemon: File,
+    /// Each program inherits a shared lock on it, which lasts if its keeper and the guard are killed.
+    pub programs: File,
+}
+
 /// The way to the guard. It acts once the last clone has gone.
 #[derive(Clone)]
-pub struct Guard(Arc<PipeWriter>);
+pub struct Guard {
+    pipe: Arc<PipeWriter>,
+    programs: Option<Arc<File>>,
+}
 
 impl Guard {
     /// `command` must call [`stand_guard`], and outlast the signals that ask a process to stop.
-    /// It holds the `lock` until none of the programs runs.
-    pub fn start(mut command: Command, lock: Option<File>) -> io::Result<(Self, Child)> {
+    pub fn start(mut command: Command, locks: Option<Locks>) -> io::Result<(Self, OwnChild)> {
+        let (lock, programs) = locks.map(|it| (it.daemon, it.programs.into())).unzip();
         let (reader, writer) = io::pipe()?;
         command.stdin(reader).stdout(lock.map_or(Stdio::null(), Stdio::from)).process_group(0);
-        Ok((Self(writer.into()), crate::tree::spawn(&mut command)?))
+        Ok((Self { pipe: writer.into(), programs }, OwnChild::spawn(&mut command)?))
+    }
+
+    /// A lock of its own for one program, which can be lifted without the others.
+    pub(crate) fn lock_for_program(&self) -> io::Result<Option<File>> {
+        let Some(file) = &self.programs else { return Ok(None) };
+        let own = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        own.try_lock_shared()?;
+        Ok(Some(own))
     }
 
     /// It does not allocate.
@@ -44,7 +65,7 @@ impl Guard {
             News::Gone => GONE,
         };
         let message = [start, news].map(u64::to_le_bytes);
-        (&*self.0).write_all(message.as_flattened())
+        (&*self.pipe).write_all(message.as_flattened())
     }
 }
 

@@ -48,6 +48,12 @@ pub(crate) unsafe fn step_in(report: BorrowedFd<'_>) -> io::Result<()> {
     }
 }
 
+/// Leaves a copy of `file` open across the exec, above the numbers that a shell script uses.
+pub(crate) fn bequeath(file: c_int) -> io::Result<()> {
+    // SAFETY: it takes no pointer, and closes nothing.
+    checked(unsafe { libc::fcntl(file, libc::F_DUPFD, 10) }).map(drop)
+}
+
 /// The only file that the two keep open.
 const REPORT: c_int = 0;
 

@@ -5,16 +5,18 @@
 //! In a container, [`init`] collects the processes that have lost their parents.
 //!
 //! A process that detaches itself as a daemon does is still a descendant of the tree's keeper. Once its
-//! program has succeeded, it has left the tree.
+//! program has succeeded, it has left the tree. If the keeper is killed, the daemon can [take its place](adopt_orphans).
 //! `journal/clients/one-runner-of-programs.md` has the reasons for this design.
 
 mod guard;
 pub mod init;
 mod keeper;
 mod line;
+mod orphans;
 mod processes;
 mod tree;
 
-pub use guard::{Guard, stand_guard};
+pub use guard::{Guard, Locks, stand_guard};
 pub use line::one_line;
+pub use orphans::{OwnChild, adopt_orphans};
 pub use tree::{Ended, Tree};

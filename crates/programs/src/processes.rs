@@ -33,7 +33,7 @@ pub fn keep_inhabited(sessions: &mut HashSet<i32>) {
 ///
 /// Each session is or was led by a keeper. That and its stand-in are spared, and end once nothing is below them.
 pub fn end_sessions(mut sessions: HashSet<i32>) {
-    let (keepers, mut pause) = (sessions.clone(), FIRST_LOOK);
+    let (keepers, mut rounds) = (sessions.clone(), Rounds::default());
     while !sessions.is_empty() {
         let mut processes = running_processes();
         let mut members: Vec<Process> = Vec::new();
@@ -51,36 +51,63 @@ pub fn end_sessions(mut sessions: HashSet<i32>) {
             Pid::from_raw(group).into_iter().for_each(|it| _ = kill_process_group(it, signal));
         }
         sessions.retain(|session| members.iter().any(|it| it.session == *session));
-        thread::sleep(pause);
-        pause = LAST_LOOK.min(2 * pause);
+        rounds.pause();
     }
 }
 
-struct Process {
-    id: i32,
-    parent: i32,
+/// The pauses between looks at processes that have been killed.
+pub struct Rounds(Duration);
+
+impl Default for Rounds {
+    fn default() -> Self {
+        Self(FIRST_LOOK)
+    }
+}
+
+impl Rounds {
+    pub fn pause(&mut self) {
+        thread::sleep(self.0);
+        self.0 = LAST_LOOK.min(2 * self.0);
+    }
+}
+
+pub struct Process {
+    pub id: i32,
+    pub parent: i32,
     group: i32,
-    session: i32,
+    pub session: i32,
+    /// In ticks since the machine started.
+    pub began: u64,
+    is_dead: bool,
+}
+
+impl Process {
+    pub fn read(id: i32) -> Option<Self> {
+        Self::parse(id, &fs::read(format!("/proc/{id}/stat")).ok()?)
+    }
+
+    fn parse(id: i32, stat: &[u8]) -> Option<Self> {
+        // The name before the state may hold anything, brackets too.
+        let after_name = stat.rsplit(|byte| *byte == b')').next()?;
+        let fields = Vec::from_iter(str::from_utf8(after_name).ok()?.split_whitespace());
+        let number = |at: usize| fields.get(at)?.parse::<i32>().ok();
+        // The state is that of the first thread alone, which may end before the others.
+        let is_dead = matches!(*fields.first()?, "Z" | "X") && number(17)? <= 1;
+        let (parent, group, session) = (number(1)?, number(2)?, number(3)?);
+        Some(Self { id, parent, group, session, began: fields.get(19)?.parse().ok()?, is_dead })
+    }
+}
+
+pub fn all_processes() -> impl Iterator<Item = Process> {
+    let read = |entry: io::Result<fs::DirEntry>| {
+        Process::read(entry.ok()?.file_name().to_str()?.parse().ok()?)
+    };
+    fs::read_dir("/proc").into_iter().flatten().filter_map(read)
 }
 
 /// Without the dead, which stay in their sessions until some parent reaps them.
 fn running_processes() -> Vec<Process> {
-    let read = |entry: io::Result<fs::DirEntry>| {
-        let entry = entry.ok()?;
-        let id = entry.file_name().to_str()?.parse().ok()?;
-        if_running(id, &fs::read(entry.path().join("stat")).ok()?)
-    };
-    fs::read_dir("/proc").into_iter().flatten().filter_map(read).collect()
-}
-
-fn if_running(id: i32, stat: &[u8]) -> Option<Process> {
-    // The name before the state may hold anything, brackets too.
-    let after_name = stat.rsplit(|byte| *byte == b')').next()?;
-    let fields = Vec::from_iter(str::from_utf8(after_name).ok()?.split_whitespace());
-    let number = |at: usize| fields.get(at)?.parse::<i32>().ok();
-    // The state is that of the first thread alone, which may end before the others.
-    let is_dead = matches!(*fields.first()?, "Z" | "X") && number(17)? <= 1;
-    (!is_dead).then_some(Process { id, parent: number(1)?, group: number(2)?, session: number(3)? })
+    all_processes().filter(|it| !it.is_dead).collect()
 }
 
 #[cfg(test)]
@@ -91,7 +118,7 @@ mod tests {
     fn a_process_runs_until_its_last_thread_has_ended() {
         let session = |state, threads| {
             let stat = format!("9 (a) b) {state} 1 2 3 0 -1 4 0 0 0 0 0 0 0 0 20 0 {threads} 0 77");
-            if_running(9, stat.as_bytes()).map(|it| it.session)
+            Process::parse(9, stat.as_bytes()).filter(|it| !it.is_dead).map(|it| it.session)
         };
         assert_eq!([session("S", 1), session("Z", 2), session("Z", 1)], [Some(3), Some(3), None]);
     }

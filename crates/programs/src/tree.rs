@@ -5,11 +5,13 @@
 
 use crate::guard::{Guard, News};
 use crate::keeper;
+use crate::orphans::OwnChild;
 use crate::processes::{end_family, end_sessions};
+use quorate_planted::planted;
 use rustix::process::{Pid, Signal, kill_process_group, setsid};
 use std::hash::{BuildHasher, RandomState};
-use std::os::{fd::AsFd, unix::process::ExitStatusExt};
-use std::{future::pending, io, process::ExitStatus, thread, time::Duration};
+use std::os::{fd::AsFd, fd::AsRawFd, unix::process::ExitStatusExt};
+use std::{fs::File, future::pending, io, process::ExitStatus, thread, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::pipe;
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
@@ -21,9 +23,14 @@ const LINGER: Duration = Duration::from_secs(1);
 
 /// Dropping it kills all of it, unless it has succeeded. Only [`Self::end`] waits for that.
 pub struct Tree {
-    /// The keeper, or a program at the terminal.
-    child: Child,
-    session: Option<Session>,
+    pipes: (Option<ChildStdin>, Option<ChildStdout>),
+    /// Nothing once it has ended.
+    root: Option<Root>,
+}
+
+enum Root {
+    Kept(Box<Session>),
+    AtTerminal(Child),
 }
 
 /// How a program that was run to its end went.
@@ -36,7 +43,9 @@ pub enum Ended {
 }
 
 struct Session {
-    id: Pid,
+    keeper: OwnChild,
+    /// The program's processes share it.
+    lock: Option<File>,
     /// What the guard knows it by. A start that fails never tells its caller the process id.
     start: u64,
     guard: Option<Guard>,
@@ -54,28 +63,35 @@ impl Tree {
         let (reader, writer) = io::pipe()?;
         let report = pipe::Receiver::from_owned_fd(reader.into())?;
         let resumptions = unix::signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
+        let lock = guard.as_ref().map_or(Ok(None), Guard::lock_for_program)?;
+        let inherited =
+            lock.as_ref().map(File::as_raw_fd).filter(|_| !planted!("payer-inherits-no-lock"));
         let enlist = move || {
             let session = setsid()?;
             own.iter().try_for_each(|guard| guard.tell(start, News::Began(session)))?;
             // SAFETY: this runs between the fork and the exec.
-            unsafe { keeper::step_in(writer.as_fd()) }
+            unsafe { keeper::step_in(writer.as_fd()) }?;
+            inherited.into_iter().try_for_each(keeper::bequeath)
         };
         // SAFETY: `enlist` only makes system calls, and neither allocates nor takes a lock.
-        let child = spawn(unsafe { command.pre_exec(enlist) })
+        let mut keeper = OwnChild::spawn(unsafe { command.pre_exec(enlist) })
             .inspect_err(|_| guard.iter().for_each(|guard| _ = guard.tell(start, News::Gone)))?;
-        let id = id_of(&child).expect("it has just started");
-        let session = Session { id, start, guard, report, status: Vec::new(), resumptions };
-        Ok(Self { child, session: Some(session) })
+        let pipes = (keeper.stdin.take(), keeper.stdout.take());
+        let session =
+            Session { keeper, lock, start, guard, report, status: Vec::new(), resumptions };
+        Ok(Self { pipes, root: Some(Root::Kept(session.into())) })
     }
 
     /// It keeps the terminal, and so also gets the signals that are typed there.
     pub fn start_at_terminal(mut command: Command) -> io::Result<Self> {
-        Ok(Self { child: command.spawn()?, session: None })
+        let mut child = command.spawn()?;
+        let pipes = (child.stdin.take(), child.stdout.take());
+        Ok(Self { pipes, root: Some(Root::AtTerminal(child)) })
     }
 
     /// For a caller that converses with it. Both must be piped.
     pub fn take_pipes(&mut self) -> (ChildStdin, ChildStdout) {
-        self.child.stdin.take().zip(self.child.stdout.take()).expect("both are piped")
+        self.pipes.0.take().zip(self.pipes.1.take()).expect("both are piped")
     }
 
     /// Returns once the first process has ended, and its last output has had time to come.
@@ -87,8 +103,7 @@ impl Tree {
 
     /// Writes `input` and reads up to `most_output` bytes, each if that stream is piped, and waits.
     pub async fn run(&mut self, input: &[u8], most_output: u64) -> io::Result<Ended> {
-        let (stdin, stdout, mut output) =
-            (self.child.stdin.take(), self.child.stdout.take(), vec![]);
+        let ((stdin, stdout), mut output) = (std::mem::take(&mut self.pipes), vec![]);
         let feed = async {
             if let Some(mut stdin) = stdin {
                 // A program may answer without reading, so only its status and its answer are judged.
@@ -112,11 +127,10 @@ impl Tree {
             if !status.success() {
                 return Ok(Ended::Badly(status));
             }
-            if self.session.is_some() {
-                // Without the keeper, a helper that has detached itself is no longer part of the tree.
-                self.child.kill().await?;
+            if let Some(Root::Kept(session)) = &mut self.root {
+                session.leave_to_guard().await?;
             }
-            self.session.take().into_iter().for_each(Session::leave_to_guard);
+            self.root = None;
             Ok(Ended::Well(output))
         };
         tokio::select! { ended = listen => ended, never = feed => never }
@@ -124,15 +138,15 @@ impl Tree {
 
     /// Waits for the program's first process.
     async fn status(&mut self) -> io::Result<ExitStatus> {
-        match &mut self.session {
-            Some(session) => session.status().await,
-            None => self.child.wait().await,
+        match self.root.as_mut().expect("it has not been run to its end") {
+            Root::Kept(session) => session.status().await,
+            Root::AtTerminal(child) => child.wait().await,
         }
     }
 
     /// Returns once none of it runs.
     pub async fn end(mut self) {
-        if let Some(session) = self.session.take() {
+        if let Some(Root::Kept(session)) = self.root.take_if(|it| matches!(it, Root::Kept(_))) {
             tokio::task::spawn_blocking(|| session.end()).await.expect("it does not panic");
         }
     }
@@ -140,10 +154,11 @@ impl Tree {
 
 impl Drop for Tree {
     fn drop(&mut self) {
-        match self.session.take() {
+        match self.root.take() {
             // If no thread can be had, or this process exits first, the guard still has it.
-            Some(session) => drop(thread::Builder::new().spawn(|| session.end())),
-            None => id_of(&self.child).into_iter().for_each(end_family),
+            Some(Root::Kept(session)) => drop(thread::Builder::new().spawn(|| session.end())),
+            Some(Root::AtTerminal(child)) => id_of(&child).into_iter().for_each(end_family),
+            None => {}
         }
     }
 }
@@ -154,7 +169,7 @@ impl Session {
             tokio::select! {
                 read = self.report.read_buf(&mut self.status) => if read? == 0 { break },
                 // The program may have stopped this process through its stand-in, which is still stopped.
-                _ = self.resumptions.recv() => kill_process_group(self.id, Signal::CONT).unwrap_or(()),
+                _ = self.resumptions.recv() => kill_process_group(self.keeper.pid(), Signal::CONT).unwrap_or(()),
             }
         }
         let status = self.status.first_chunk().ok_or(io::Error::other("its parent was killed"))?;
@@ -162,28 +177,26 @@ impl Session {
     }
 
     fn end(self) {
-        end_sessions([self.id.as_raw_pid()].into());
+        end_sessions([self.keeper.pid().as_raw_pid()].into());
+        self.keeper.end_orphans();
         self.tell(News::Gone);
     }
 
-    fn leave_to_guard(self) {
+    /// Without the lock and the keeper, a helper that has detached itself is no longer part of the tree.
+    async fn leave_to_guard(&mut self) -> io::Result<()> {
+        self.lock.iter().try_for_each(File::unlock)?;
+        self.keeper.kill().await?;
         self.tell(News::Succeeded);
+        Ok(())
     }
 
-    fn tell(self, news: News) {
+    fn tell(&self, news: News) {
         // Whoever started the guard notices by itself if that has gone.
-        self.guard.into_iter().for_each(|guard| _ = guard.tell(self.start, news));
+        self.guard.iter().for_each(|guard| _ = guard.tell(self.start, news));
     }
 }
 
 /// Nothing once it has been waited for, since another process may then get its id.
 fn id_of(child: &Child) -> Option<Pid> {
     Pid::from_raw(child.id()? as i32)
-}
-
-pub(crate) fn spawn(command: &mut Command) -> io::Result<Child> {
-    command.spawn().map_err(|why| {
-        let name = command.as_std().get_program().display();
-        io::Error::new(why.kind(), format!("cannot run {name}: {why}"))
-    })
 }

@@ -4,6 +4,7 @@ use super::{Store, upgrade};
 use crate::record::{Origin, Record};
 use anyhow::{Context, Result, ensure};
 use quorate_files::{Draft, For, copy_access};
+use quorate_programs::Locks;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -46,8 +47,9 @@ impl Location {
         self.real.exists()
     }
 
-    /// Keeps other executors from this state, until every copy of the result is closed.
-    pub fn lock(&self) -> Result<File> {
+    /// Keeps other executors from this state, until every copy of the result is closed. It fails while
+    /// a process of an earlier executor's payer is left.
+    pub fn lock(&self) -> Result<Locks> {
         let began = Instant::now();
         loop {
             if let Some(lock) = self.try_lock()? {
@@ -63,14 +65,20 @@ impl Location {
         }
     }
 
-    pub fn try_lock(&self) -> Result<Option<File>> {
-        let path = self.real.with_added_extension("lock");
-        let lock = self.open_lock(&path);
-        let lock = lock.with_context(|| format!("cannot write beside {}", self.given.display()))?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => Ok(None),
-            locked => Ok(locked.map(|()| Some(lock))?),
-        }
+    pub fn try_lock(&self) -> Result<Option<Locks>> {
+        let take = |extension| -> Result<Option<File>> {
+            let lock = self.open_lock(&self.real.with_added_extension(extension));
+            let lock =
+                lock.with_context(|| format!("cannot write beside {}", self.given.display()))?;
+            match lock.try_lock() {
+                Err(TryLockError::WouldBlock) => Ok(None),
+                locked => Ok(locked.map(|()| Some(lock))?),
+            }
+        };
+        let Some(daemon) = take("lock")? else { return Ok(None) };
+        let Some(programs) = take("payers")? else { return Ok(None) };
+        programs.unlock()?;
+        Ok(Some(Locks { daemon, programs }))
     }
 
     /// Whoever can read it can take it, so it is no more open than the state.

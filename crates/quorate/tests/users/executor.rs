@@ -1,5 +1,6 @@
 //! What the executor pays, what it holds, and what it leaves alone.
 
+mod keepers;
 mod level_7;
 mod lost_states;
 mod old_payers;

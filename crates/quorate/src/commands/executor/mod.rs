@@ -118,6 +118,7 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
     let state = args.state.expect("it is required without a subcommand");
     let setup =
         Setup { state, trust_prefix, may_follow_another: once && (from_now || args.from_start) };
+    quorate_programs::adopt_orphans()?;
     let executor =
         PinnedExecutor::open(session, options, setup, daemon::guard::command(), &|text| {
             terminal::note(text)
