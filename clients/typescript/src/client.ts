@@ -11,9 +11,18 @@ import { type Pin, fieldsOf } from "./proofs.js";
 import { reportAll } from "./reports.js";
 import type { StreamOptions } from "./streams.js";
 import { Transport } from "./transport.js";
+import { Vetoable } from "./vetoes.js";
 import type { Abortable, Persistent } from "./waiting.js";
 import { type Pending, type Position, Watch } from "./watch.js";
-import type { Committees, Epoch, Hash, NetworkView, PublicKey, Write } from "./wire.js";
+import type {
+  Committees,
+  Epoch,
+  Hash,
+  NetworkView,
+  ProposalView,
+  PublicKey,
+  Write,
+} from "./wire.js";
 import { type Reply, orThrow, submitAll, unsent } from "./writes.js";
 
 export interface ClientOptions {
@@ -76,6 +85,15 @@ export class Client {
   async committee(name: string, pin: Pin, options?: Abortable): Promise<Committee> {
     const fields = { name, ...fieldsOf(pin) };
     return new Committee(this, await this.session.run("committee", fields, options));
+  }
+
+  /**
+   * A committee's open proposals that have to wait. It reads no chain, so a veto is in time even while
+   * the nodes' disks are slow.
+   */
+  async vetoable(name: string, genesis: Hash, options?: Abortable): Promise<Vetoable[]> {
+    const all = await this.session.run<ProposalView[]>("vetoable", { name, genesis }, options);
+    return all.map((seen) => new Vetoable(this, seen));
   }
 
   /**

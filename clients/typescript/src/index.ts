@@ -14,6 +14,7 @@ export { type Assertion, Passkey, passkeySignature } from "./passkey.js";
 export type { Pin, Portable, Saved, VerifiedCertificate } from "./proofs.js";
 export { verifyCertificate, verifyChain } from "./proofs.js";
 export type { Geneses, StreamOptions } from "./streams.js";
+export type { Vetoable } from "./vetoes.js";
 export type { Abortable, Persistent } from "./waiting.js";
 export { type TypedData, type Wallet, walletSigner } from "./wallet.js";
 export type { Pending, Position, Watch } from "./watch.js";

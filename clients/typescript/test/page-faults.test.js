@@ -59,6 +59,21 @@ test("a rotation that was vetoed leaves the list", async (t) => {
   await dana.see("Nothing waits for you.");
 });
 
+test("a takeover is listed and vetoed while no chain can be read", async (t) => {
+  const { dana, takeOver } = await watching(t);
+  const takeover = await takeOver();
+  await takeover.vote("veto", bob);
+  await dana.page.route(/\/chain\?/, () => undefined);
+  await dana.page.reload();
+  await dana.tap("unless vetoed");
+  await dana.see("has not been verified yet");
+  await dana.see("dana");
+  assert.equal(await dana.control(/Approve|Reject/).count(), 0);
+  await dana.tap("Veto");
+  await dana.see("You vetoed this. It was vetoed.");
+  assert.equal((await takeover.wait()).outcome, "vetoed");
+});
+
 test("an item's view tells of an outage while the client is still trying", async (t) => {
   const { fleet, dana, takeOver } = await watching(t);
   await takeOver();

@@ -10,6 +10,7 @@
 //! - [`feed`] says where a reader begins, and which approval may be paid when.
 //! - [`Held`] says why an approval must not be acted on, and what ends that.
 //! - A [`watch`] tells each event, through any outage or restart.
+//! - A [`Vetoable`] proposal can be stopped while its chain cannot be read.
 //! - [`guards`] say when a signer abstains.
 //! - [`Doubts`] are the writes of which a copy may still take effect. [`references`] make an open safe to repeat.
 //! - [`Changes`] spell a committee's next configuration, and [`retirement`] plans the votes that drop a key.
@@ -38,6 +39,7 @@ mod returners;
 mod service;
 pub mod surface;
 mod trust;
+mod vetoes;
 pub mod visible;
 pub mod watch;
 pub mod words;
@@ -53,6 +55,7 @@ pub use service::{Live, Place, Service};
 pub use trust::{
     Attested, Challenge, Committee, Committees, Fleet, Learned, Reader, Roster, VerifiedCertificate,
 };
+pub use vetoes::Vetoable;
 
 use std::sync::{Mutex, MutexGuard};
 

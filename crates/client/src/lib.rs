@@ -59,7 +59,7 @@ pub use quorate_client_core::watch::{Missing, Position, Progress};
 pub use quorate_client_core::{
     Attested, Challenge, ChangeError, Changes, Committee, Error, Fleet, Held, HoldCause, Live,
     Moment, Payment, Permit, Permits, Place, Policies, Reader, Roster, VerifiedCertificate,
-    completeness, guards, leavers, plan, references, retirement, visible, words, written,
+    Vetoable, completeness, guards, leavers, plan, references, retirement, visible, words, written,
 };
 pub use tray::Finished;
 pub use watch::Watch;

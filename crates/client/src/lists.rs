@@ -1,11 +1,11 @@
 //! Reads that take several pages or several shards.
 
 use crate::client::of_kind;
-use crate::{Client, Position};
+use crate::{Client, Error, Position, Vetoable};
 use futures_util::{StreamExt, stream};
 use quorate_api::LeftOut;
 use quorate_client_core::watch::all_items;
-use quorate_crypto::PublicKey;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::{Chain, ProofError};
 use quorate_protocol::reply::{Committees, DecisionView, FleetView, Items, ProposalView};
 use quorate_protocol::{
@@ -167,6 +167,13 @@ impl Client {
         let request =
             |after| Request::Proposals { shard: 0, committee, key: None, alarming, after, limit };
         Ok(all_items(self, request).await?.proposals)
+    }
+
+    /// A committee's open proposals that have to wait. It reads no chain, so a veto is in time even while
+    /// the nodes' disks are slow. Send each one's [veto](Vetoable::veto) with [`Self::vote_on_proposal`].
+    pub async fn vetoable(&self, committee: Name, genesis: Hash) -> Result<Vec<Vetoable>, Error> {
+        let open = self.proposals_of(committee, false).await?;
+        Vetoable::among(open, self.trust().network, committee, genesis)
     }
 
     /// [The same](Self::proposals_of) for every committee, or for every proposal whose old or new epoch

@@ -20,6 +20,18 @@
 
 **Test.** `a_veto_from_a_new_home_waits_for_no_chain` in [`slow_reads.rs`](../../../crates/quorate/tests/users/slow_reads.rs), behind a relay that answers no chain.
 
-**Left.** The page and the libraries verify a committee before they show any of its proposals, so their vetoes still need the chain. `a_chain_waits_for_no_certificate_of_another_committee` is expected to fail. The next step is to give the client core the same shortcut.
+**The page and the libraries** verified a committee before they showed any of its proposals, so their vetoes still needed the chain. The client core now has a `Vetoable`. That is a proposal whose id was recomputed, and which names the pinned network, name and genesis. It can sign only a veto. Each library lists them with `vetoable`, and `rotation veto --all` uses the same check.
+
+The page looks without the chain once its list or an item has taken 2 s. To show what would change it needs the parent epoch. It rebuilds that from the read of the live epoch, and the proposal's hash of its parent vouches for it. It says that the history is not verified yet, and goes on verifying. It does this only for a proposal whose wait has begun. Such a proposal takes nothing but a veto, so no Approve button can appear under a finger when the chain arrives.
+
+| Other option | Verdict |
+|---|---|
+| A committee object that verifies its chain lazily | Every other read would have to remember that it is unverified |
+| Save the last verified epoch in the browser | It fails on a new phone, and after each rotation |
+| Have the page always read both ways | Every open page would spend more of its token's rate, for a rare fault |
+
+Each client has a test in which no chain is answered. We did not repeat the floods on slow disks for them.
+
+**Left.** Everything else that a new client does still waits for the chain, and `a_chain_waits_for_no_certificate_of_another_committee` is expected to fail.
 
 Under the flood of chains the whole shard stalled, with "no sure majority". By reading, a node answers a chain from its witness's store on the core's own thread once the shard is silent, so slow reads keep it silent. That also probably explains why the vetoes above were slow.

@@ -45,6 +45,7 @@ from .messages import (
 from .proofs import Certificate, Chain
 from .roster import RosterHistory
 from .verify import Trust, VerifiedChain, verify_certificate, verify_chain
+from .vetoes import Vetoable
 from .views import (
     Alarm,
     DecisionView,
@@ -125,6 +126,7 @@ __all__ = [
     "Unrecognized",
     "UnrecognizedWarning",
     "VerifiedChain",
+    "Vetoable",
     "Vote",
     "Wallet",
     "Watch",

@@ -23,6 +23,7 @@ from .lists import Listing, all_committees, all_proposals
 from .messages import Genesis, Request
 from .transport import Transport
 from .verify import Trust
+from .vetoes import Vetoable
 from .views import Network, ProposalView, Reply
 from .watch import Pending, Position, Watch, pending
 
@@ -114,6 +115,16 @@ class Client:
         With `alarming`, only those that wait, are recoveries or have a veto.
         """
         return all_proposals(self.core, None if key is None else check_key(key), alarming)
+
+    def vetoable(self, name: str, *, genesis: str) -> list[Vetoable]:
+        """A committee's open proposals that have to wait.
+
+        It reads no chain, so a veto is in time even while the nodes' disks are slow.
+        """
+        found = self.core.run(
+            "vetoable", list[ProposalView], name=check_name(name), genesis=genesis
+        )
+        return [Vetoable(self, seen) for seen in found]
 
     def inbox(self, key: str, *, partial: bool = False) -> Pending:
         """What `key` can still vote on, soonest deadline first.

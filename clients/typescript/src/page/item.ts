@@ -1,6 +1,6 @@
 /** One decision or proposal, with the buttons that vote on it. */
 
-import type { Decision, Rotation, wire } from "../index.js";
+import type { Committee, Decision, wire } from "../index.js";
 import { persistently, sleep } from "../waiting.js";
 import { type Content, Desk, type Tone, buttons, card, code, el, facts, fill } from "./dom.js";
 import {
@@ -15,6 +15,7 @@ import {
   time,
 } from "./dom.js";
 import { changesCard, payloadCard, paymentCard } from "./matter.js";
+import { type Proposal, orForAVeto } from "./vetoes.js";
 import type { MemberVisit } from "./visit.js";
 
 const REFRESH_EVERY_MS = 4000;
@@ -105,11 +106,18 @@ export async function itemView(
   visit.show(heading("Verifying…"), outage);
   const late = notice("bad", "The service has not answered. This page keeps trying.");
   setTimeout(() => fill(outage, late), LATE_AFTER_MS);
-  const read = async () => (await visit.committee(name))[kind](id, visit);
-  return follow(visit, await persistently<Decision | Rotation>({ signal: visit.signal }, read));
+  const verify = <T>(read: (of: Committee) => Promise<T>) =>
+    persistently({ signal: visit.signal }, async () => read(await visit.committee(name)));
+  if (kind === "decision") return follow(visit, await verify((of) => of.decision(id, visit)));
+  const verified = verify((of) => of.rotation(id, visit));
+  // A chain that does not verify is told of, even if the proposal is already shown.
+  await Promise.all([
+    verified,
+    orForAVeto(visit, name, id, verified).then((it) => follow(visit, it)),
+  ]);
 }
 
-async function follow(visit: MemberVisit, item: Decision | Rotation) {
+async function follow(visit: MemberVisit, item: Decision | Proposal) {
   const { signer, signal, show } = visit;
   const [own, desk, matter] = [signer.publicKey, new Desk(), el("div", {})];
   const reason = el("input", { type: "text" });

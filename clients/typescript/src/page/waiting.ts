@@ -2,8 +2,10 @@ import { newNonce } from "../bytes.js";
 import { Refused } from "../errors.js";
 import { Inbox } from "../inbox.js";
 import type { Client, Decision, Rotation, wire } from "../index.js";
+import type { Vetoable } from "../vetoes.js";
 import { persistently, sleep } from "../waiting.js";
 import { LATE_AFTER_MS, count, el, fill, heading, notice, para, small, time } from "./dom.js";
+import { LOOK_EVERY_MS, waitingProposals } from "./vetoes.js";
 import type { MemberVisit } from "./visit.js";
 
 /**
@@ -18,7 +20,7 @@ const MOST_SHOWN = 200;
 const RECHECK_TOKEN_EVERY_MS = 60_000;
 const MOST_ATTESTED = 200;
 
-type Item = Decision | Rotation;
+type Item = Decision | Rotation | Vetoable;
 
 function alarmOf(item: Item): string | undefined {
   const lock = item.subject === "proposal" ? item.seen.lock : null;
@@ -132,7 +134,8 @@ async function reportedAmong(client: Client, names: string[], signal: AbortSigna
   return reported.join(", ");
 }
 
-export async function waitingView({ client, pins, signer, signal, show }: MemberVisit) {
+export async function waitingView(visit: MemberVisit) {
+  const { client, pins, signer, signal, show } = visit;
   const [status, rows] = [el("div", { role: "status" }), el("div", {})];
   show(heading("Waiting for you"), status, rows);
   let [latest, lastWhole]: [Listing, Listing?] = [new Listing()];
@@ -140,10 +143,14 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
   /** Why the token cannot read some pinned committee, once that is known. */
   let unread: string | undefined;
   let reported = "";
+  /** The stream gives nothing before it has its chains, and these must not wait for that. */
+  let urgent: Vetoable[] = [];
+  const isBehind = () => isLate || !lastWhole;
 
   function draw() {
     // The old list stays while a new one is on its way.
     const told = new Map([...(lastWhole?.items ?? []), ...latest.items]);
+    if (isBehind()) for (const it of urgent) told.set(it.id, it);
     const all = [...told.values()].filter((it) => !isAnswered(it, signer.publicKey));
     const [shown, { tooNew }] = [choose(all), lastWhole ?? latest];
     const strangers = [...(lastWhole ?? latest).strangers].sort().join(", ");
@@ -203,7 +210,15 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
   const inbox = new Inbox(client, [signer.publicKey], { pinned: pins, signal, onOutage });
   expectWholeIn(0);
   draw();
-  await Promise.all([list(), checkToken()]);
+  await Promise.all([list(), checkToken(), lookAhead()]);
+
+  async function lookAhead() {
+    for (;;) {
+      await sleep(LOOK_EVERY_MS, signal);
+      urgent = isBehind() ? ((await waitingProposals(visit)) ?? urgent) : [];
+      draw();
+    }
+  }
 
   async function checkToken() {
     for (;;) {

@@ -29,6 +29,7 @@ mod review;
 mod saved;
 mod session;
 mod task;
+mod vetoes;
 mod watches;
 mod writes;
 

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 #[derive(Serialize)]
 pub(super) struct Listed<T> {
-    page: T,
+    pub page: T,
     /// What only a newer release can read.
     left_out: BTreeSet<LeftOut>,
 }

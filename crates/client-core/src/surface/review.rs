@@ -95,7 +95,7 @@ impl Reader<Host> {
         voter: &PublicKey,
         policies: &Mutex<Policies>,
     ) -> Result<Review, Error> {
-        let mut review = if subject == Subject::Decision {
+        let review = if subject == Subject::Decision {
             let certificate = self.certificate(of, item.id).await?;
             // A revocation ends the reports of its key, so they are read before the live epoch.
             let reported = match certificate.outcome {
@@ -125,13 +125,33 @@ impl Reader<Host> {
             }
             review
         };
+        Ok(review.left_to(voter))
+    }
+}
+
+impl Review {
+    /// No chain has shown that `parent` was ever activated.
+    pub(super) fn for_a_veto(
+        seen: ProposalView,
+        parent: &Epoch,
+        voter: &PublicKey,
+        policies: &Policies,
+    ) -> Self {
+        let mut review = of_proposal(seen, parent, voter, policies);
+        review.choices.retain(|it| *it == Choice::Veto);
+        review.warnings.push("the committee's history has not been verified yet, so this is the service's word. A veto is safe, since it counts only against exactly this change".into());
+        review.left_to(voter)
+    }
+
+    /// Takes out the choices that would no longer count.
+    fn left_to(mut self, voter: &PublicKey) -> Self {
         // A veto and a stop may follow a key's own approval.
         let is_brake = |choice: &Choice| matches!(choice, Choice::Veto | Choice::Withdraw);
-        for cast in review.votes.iter().filter(|it| it.key == *voter) {
-            review.choices.retain(|it| is_brake(it) != is_brake(&cast.choice));
+        for cast in self.votes.iter().filter(|it| it.key == *voter) {
+            self.choices.retain(|it| is_brake(it) != is_brake(&cast.choice));
         }
-        review.choices.retain(|_| review.outcome == Outcome::Open);
-        Ok(review)
+        self.choices.retain(|_| self.outcome == Outcome::Open);
+        self
     }
 }
 

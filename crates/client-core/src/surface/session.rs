@@ -5,6 +5,7 @@ use super::inboxes::Inbox;
 use super::items::{Item, Sought, Timing};
 use super::positions::Saved;
 use super::task::{Host, Task};
+use super::vetoes::Vetoes;
 use super::watches::{self, Watching};
 use super::writes::{self, Outgoing};
 use super::{VERIFIER, operations, parse};
@@ -64,6 +65,10 @@ impl Session {
         name: String,
         json: Vec<u8>,
     ) -> Result<Vec<u8>, Error> {
+        let vetoes = || Vetoes {
+            host: reader.service.clone(),
+            network: self.roster.learned().trust.network,
+        };
         operations! { name.as_str(), &json;
             // These read nothing. Release each handle once its owner is gone.
             "trust"() => self.roster.learned().trust,
@@ -147,6 +152,11 @@ impl Session {
                 reader.ending(&pin(committee)?, item).await?,
             "review"(committee: Handle, subject: Subject, item: Sought, voter: PublicKey) =>
                 reader.review(&pin(committee)?, subject, item, &voter, &self.policies).await?,
+            // These read no chain, and give only what may be vetoed.
+            "vetoable"(name: Name, genesis: Hash) => vetoes().of(name, genesis).await?,
+            "waiting_proposals"(geneses: Geneses, key: PublicKey) => vetoes().waiting(&geneses, key).await?,
+            "review_veto"(name: Name, genesis: Hash, id: Id, voter: PublicKey) =>
+                vetoes().review((name, genesis), id, &voter, &self.policies).await?,
             // At most one batch. `writes.rs` says how to answer its asks.
             "submit"(writes: Vec<Outgoing>) => writes::submit(&reader, writes).await?,
 

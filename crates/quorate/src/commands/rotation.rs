@@ -221,9 +221,9 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
 /// A majority can approve hundreds of proposals at once, and each needs its own vetoes.
 async fn veto_all(session: &Session, committee: Name, offline: &Offline) -> Result<()> {
     let live = session.live_for_a_veto(committee).await?;
-    let pending = session.client()?.proposals_of(committee, false).await?;
+    let pending = session.client()?.vetoable(committee, live.genesis()).await?;
     let veto = |view| Signable::vote_on(live.clone(), view, Choice::Veto);
-    let items: Vec<_> = pending.iter().filter(|it| it.lock.is_some()).map(veto).collect();
+    let items: Vec<_> = pending.iter().map(|it| veto(it.seen())).collect();
     if items.is_empty() {
         return session.print(&json!({"results": []}), || "no pending proposal has to wait".into());
     }

@@ -4,6 +4,7 @@ use crate::desk::{ONE_NODE, Running, treasury};
 use crate::executor::until;
 use crate::new_values::serve_relay;
 use quorate_api::pb::{self, reply::Kind, response::Answer};
+use quorate_client::{Client, ClusterFile, Options};
 use quorate_protocol::Request;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -41,6 +42,33 @@ fn a_veto_from_a_new_home_waits_for_no_chain() {
         desk.ok(&format!("QUORATE_HOME=new-{is_named} {veto}"));
         assert_eq!(desk.json(&format!("quorate rotation show treasury {id}"))["outcome"], "vetoed");
     }
+}
+
+#[test]
+fn the_library_vetoes_without_the_chain_and_only_under_its_genesis() {
+    let desk = treasury(ONE_NODE);
+    let approve = "--approve -k alice.key -k bob.key";
+    desk.json(&format!("quorate rotation propose treasury --rotation-delay 2d {approve}"));
+    let id = desk.id(&format!("quorate rotation propose treasury --drill {approve}"));
+    let passes = |it: &Request| !matches!(it, Request::Chain { .. });
+    let relay = serve_relay(&desk, "relay.toml", passes, |_| ());
+    relay.block_on(async {
+        let file = ClusterFile::load(desk.path("relay.toml")).unwrap();
+        let options = Options { deadline: Duration::from_secs(60), ..Options::default() };
+        let (client, name) = (Client::new(&file, options).unwrap(), "treasury".parse().unwrap());
+        let stranger = client.vetoable(name, quorate_crypto::Hash([1; 32])).await.unwrap_err();
+        assert!(stranger.to_string().contains("another genesis"), "{stranger}");
+
+        let genesis = client.committee(name).await.unwrap().epoch.genesis();
+        let [takeover] = &client.vetoable(name, genesis).await.unwrap()[..] else { panic!() };
+        for file in ["alice.key", "bob.key"] {
+            let key = quorate_keys::read_secret_key(desk.path(file), quorate_keys::no_passphrase)
+                .unwrap();
+            let veto = takeover.veto(key.public_key(), |message| key.sign(message));
+            client.vote_on_proposal(veto).await.unwrap();
+        }
+    });
+    assert_eq!(desk.json(&format!("quorate rotation show treasury {id}"))["outcome"], "vetoed");
 }
 
 /// The decision has ended, so the node answers at once, as one does that has too many waiters.
