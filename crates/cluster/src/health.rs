@@ -2,10 +2,12 @@
 //! `quorate cluster` waits on it.
 
 mod forks;
+mod remedy;
 mod stopping;
 mod upgrade;
 
 pub use forks::{Fork, Timeline};
+pub use remedy::Remedy;
 pub use stopping::Obstacle;
 pub use upgrade::Upgrade;
 

@@ -44,7 +44,7 @@ pub use backup::{
 };
 pub use command::{Args, Numbers, numbers, run};
 pub use founding::LocalOptions;
-pub use health::{Fork, Health, Obstacle, ShardHealth, ShardState, Timeline, Upgrade};
+pub use health::{Fork, Health, Obstacle, Remedy, ShardHealth, ShardState, Timeline, Upgrade};
 pub use local::{LocalCluster, NodeStatus};
 pub use ports::reserve_ports;
 pub use retention::Retention;

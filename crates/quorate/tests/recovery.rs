@@ -206,6 +206,11 @@ async fn all_fifteen_lose_power_and_one_stays_down() {
     lose_power(&Desk::new(), "Writing a node off").await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn all_fifteen_lose_power_and_one_command_does_the_rest() {
+    lose_power(&Desk::new(), "Letting the command choose").await.unwrap();
+}
+
 async fn lose_power(desk: &Desk, remedy: &str) -> Result<()> {
     const DEAD: NodeId = 7;
     desk.follow(RUNBOOK, "Before a bad day");

@@ -379,3 +379,31 @@ fn a_fork_stands_while_its_other_side_is_down_and_ends_once_that_is_given_up() {
     });
     assert!(health.forks.is_empty());
 }
+
+#[test]
+fn the_remedy_gives_nothing_up_while_a_milder_step_may_do() {
+    let remedy_after = |down: &[NodeId], change: fn(&mut FleetView)| {
+        let health = health_after(|it| {
+            let key = SecretKey::from_seed([0; 32]).public_key();
+            let config = Config::new(vec![Member::voter(Name::fleet(), key)], 1);
+            it.order_epoch = Some(Epoch::first(Hash::ZERO, Name::fleet(), config).unwrap().into());
+            it.reports.iter_mut().for_each(|report| report.witness_sure = false);
+            it.reports[0].replicas[0].serving = false;
+            change(it);
+            it.reports.retain(|report| !down.contains(&report.node));
+            it.down = down.into();
+        });
+        health.remedy()
+    };
+    assert_eq!(health_after(|_| ()).remedy(), Remedy::Nothing);
+    assert_eq!(remedy_after(&[], |_| ()), Remedy::Wait);
+    assert_eq!(remedy_after(&[3, 4], |_| ()), Remedy::WriteOff { nodes: vec![3, 4] });
+    let all_down = Remedy::StartNodes { nodes: vec![2, 3, 4] };
+    assert_eq!(remedy_after(&[2, 3, 4], |it| it.order_epoch = None), all_down);
+    let is_mute = |it: &mut FleetView| it.reports[0].replicas[0].waiting_for = vec![3];
+    assert_eq!(remedy_after(&[4], is_mute), Remedy::MendNodes { nodes: vec![3] });
+    let may_have_joined = |it: &mut FleetView| it.reports[0].replicas[0].waiting_for = vec![6];
+    assert_eq!(remedy_after(&[4], may_have_joined), Remedy::StartNodes { nodes: vec![6] });
+    let are_empty = |it: &mut FleetView| it.reports[..3].iter_mut().for_each(|it| it.blank = true);
+    assert_eq!(remedy_after(&[4], are_empty), Remedy::MountDisks { nodes: vec![0, 1, 2] });
+}

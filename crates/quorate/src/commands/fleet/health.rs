@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-const POLL: Duration = Duration::from_millis(250);
+pub(super) const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,7 +34,7 @@ pub async fn run(session: &Session, Args { wait, healthy, clients }: Args) -> Re
     let will_do = |health: &Health| if healthy { health.healthy } else { health.serving };
     let shortfall = if healthy { "the fleet is not healthy" } else { "not every shard serves" };
     let progress = terminal::progress("asking every node", None);
-    let mut health = loop {
+    let health = loop {
         let faults = session.cluster()?.ca_path().map_or(Vec::new(), |it| authority_faults(&it));
         let mut fleet = client.fleet_with_handshakes().await;
         if let (Ok(FleetView { network, unvouched, .. }), Some(trust)) = (&mut fleet, &trust) {
@@ -51,12 +51,7 @@ pub async fn run(session: &Session, Args { wait, healthy, clients }: Args) -> Re
         tokio::time::sleep(POLL).await;
     };
     drop(progress);
-    // A node that is mending a ledger looks down to its peers, and may hold the last copy of others.
-    let running = session.reachable(&Vec::from_iter(health.awaited())).await?;
-    // An order waits for every node that it does not name.
-    health.takes_orders &= running.is_empty();
-    health.mute.extend(running);
-    health.mute.sort_unstable();
+    let health = with_probes(session, health).await?;
     session.print(&health, || describe(&health))?;
     if (healthy || wait.is_some()) && !will_do(&health) {
         let code = quorate_api::exit_code(&Unknown::TimedOut.into());
@@ -65,7 +60,18 @@ pub async fn run(session: &Session, Args { wait, healthy, clients }: Args) -> Re
     Ok(())
 }
 
-fn describe(health: &Health) -> String {
+/// Counts the awaited nodes that answer this machine as running.
+pub(super) async fn with_probes(session: &Session, mut health: Health) -> Result<Health> {
+    // A node that is mending a ledger looks down to its peers, and may hold the last copy of others.
+    let running = session.reachable(&Vec::from_iter(health.awaited())).await?;
+    // An order waits for every node that it does not name.
+    health.takes_orders &= running.is_empty();
+    health.mute.extend(running);
+    health.mute.sort_unstable();
+    Ok(health)
+}
+
+pub(super) fn describe(health: &Health) -> String {
     let serves = |shard: &ShardHealth| shard.state == ShardState::Serving;
     let up = health.nodes.saturating_sub(health.down.len() + health.written_off.len());
     let ailing = [

@@ -5,7 +5,7 @@ mod can_stop;
 mod forks;
 mod health;
 mod limits;
-
+mod recover;
 mod retention;
 mod shelf;
 mod trust;
@@ -29,6 +29,8 @@ use std::path::PathBuf;
 pub enum Command {
     /// Show what is down, unsure, short of replicas, moving or waiting, and for whom
     Status(health::Args),
+    /// Give the orders that the status calls for, or name the step that is left to you
+    Recover(recover::Args),
     /// Say whether nodes may be stopped now; exit with code 6 if not
     CanStop(can_stop::Args),
     /// List the roster, and the release that each node runs
@@ -157,6 +159,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     match command {
         Command::Backup(_) | Command::Shelf(_) => unreachable!("it has been run"),
         Command::Status(args) => health::run(session, args).await,
+        Command::Recover(args) => recover::run(session, args).await,
         Command::CanStop(args) => can_stop::run(session, args).await,
         Command::Retention(args) => retention::run(session, args).await,
         Command::Limits(args) => limits::run(session, args).await,
