@@ -24,10 +24,6 @@ impl Chains {
         self.shown.retain(|_, (_, at)| *at < kept_until);
     }
 
-    pub fn has_gone_back(&self) -> bool {
-        self.since > 0
-    }
-
     /// # Panics
     /// If the reply forks a chain, or goes back on it.
     pub fn judge(&mut self, request: &Request, reply: &Reply, sent_at: u64, now: u64) {
