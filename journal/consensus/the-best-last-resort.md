@@ -40,6 +40,18 @@ Now the salvage of such a log waits for its history. Until the adoption, every n
 One of 60 fresh seeds then let an abandoned approval stand. A voter had become sure before the winner died, so it no longer counted as a last resort. It won an election by all, and dropped the winner's uncommitted first entry.
 So a winner now goes by the mark on its disk, which stays until that entry is committed.
 
+## What each rule gains
+
+| With this taken out | Seeds of its test that fail |
+|---|---|
+| The silence of a better log | 10 of 20 against empty voters, and 7 of 8 against shorter logs |
+| Making way for that log | 7 of 8 |
+| The word in the winner's first entry | 10 of 20 |
+| The wait for the history | 7 of 20 |
+| Asking every node for the history | 1 of 16 |
+| Needing every node for the sweep | 4 of 6 |
+| The mark on a copy | Its one script |
+
 ## The price
 
 A shard whose only logs were given up waits for every node that is not written off, even if a majority never stopped. After a power cut it did so already.

@@ -38,7 +38,10 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | A shard's command | The last | `RecordHolds`, `RecordOutcomes`, `Searched`, `Shelved` | As their records |
 | `Reply`, between nodes | The last | `InHold` | The log's first entry of level 8 |
 | A piece of a salvage | The last | `Witnessed::Hold`, `Witnessed::EveryHold` | `RECORDED_HOLDS` |
-| `v8::Added` | In this order | `holds`, `recording`, `event_hashes`, `deferred`, `unsearched`, `shelving` | |
+| `v8::Added` | In this order | `holds`, `recording`, `event_hashes`, `deferred`, `unsearched`, `shelving`, `opens`, `is_given_up` | |
+| A leader's first entry | The last kind of election | `AfterGiveUp` | `LAST_RESORTS` |
+| A wave's question | The next free | `PromiseToWeak` | `LAST_RESORTS` |
+| A witness's state of a shard | A byte that trails it | Its timeline was given up | None, since 0.9.0 ignores it |
 | A vote's effect | The weight 0 | A revoked key's approval that waits for the deadline. `v8::Added` lists those in `deferred` | The log's first entry of level 8 |
 | A witness's directory | A tail, written only if it is not empty | The newest hold of each committee, and the newest record of outcomes | |
 | Order | 13 in signed bytes | `Intent`, which no client can send (E33) | `AGREED_GIVE_UPS` |

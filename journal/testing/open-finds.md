@@ -29,7 +29,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - In 2 of 56 runs, full disks took 82 s to free themselves in place of 52 s, probably by one more interval between checkpoints.
 - With every node's reads at 150 ms, 40 readers of a chain of 21 epochs [stalled its whole shard](../clients/bugs/v10-a-veto-waited-for-a-chain.md), probably by reads on the core's thread. With eight more tabs of the page over HTTP/1.1, a veto took 17 s.
 - No seed notices if a revoked key's vote [counts at once](../rules/deferred-votes.md#what-checks-it).
-- A log that is left only on a node which its shard has moved off is set aside, and its decisions read `interrupted`. That is so after all the voters are wiped, [unless that node wins their election](../storage/bugs/v10-a-history-on-a-node-that-had-left.md), and [after a timeline is given up](../consensus/proving-the-fork.md#what-no-design-can-keep). Both are past the bounds of D, but the bytes exist, so another design could use them.
+- After all the voters are wiped, a log that is left only on a node which its shard has moved off is set aside, [unless that node wins their election](../storage/bugs/v10-a-history-on-a-node-that-had-left.md). Its decisions read `interrupted`. That is past the bounds of D, but the bytes exist, so another design could use them. After a timeline is given up such a log is used, [but for two cases that are known from reading](../consensus/the-best-last-resort.md#what-is-left).
 - Seed 603001992 once stalled past the bounds, but passes at `16625378` and two neighbours. Four older seeds with slow answers have no script: 80019051, 61000807, 73004919 and 320011776.
 - With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered, and in a third 19,625 expired. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. All were on a busy machine.
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.

@@ -10,7 +10,6 @@ Losses and wrong answers come before any work on speed.
 
 | | State | Next step |
 |---|---|---|
-| M13, a log on a node that the shard has left | It has a test that is expected to fail. The cure in `78ebdfb0` passed 20 seeds, and was taken out for want of time | [Finish it](../consensus/proving-the-fork.md#a-log-on-a-node-that-the-shard-has-left): it needs its gate, and the simulator's full run |
 | D2, a list after resumed machines | It has a test that is expected to fail | Put the last open into the bookmark |
 | M13, a busy shard | It can lose the last second before a fork, **which 0.9.0 kept** after a plain copy | A hash for every outcome would cure it, at a cost in ledger |
 | V31 | [Mended](../consensus/storing-the-passage.md), but for an original that stopped within a minute of its first decision | The cure adds a second wave to each rotation, from 21 to 44 ms in the simulator. Design the seal of storms together with that entry's cheaper form, since a mark that needs no sync would reopen V31 |
