@@ -40,6 +40,19 @@ A leader makes one more comparison for an ordinary vote, of two epoch numbers. A
 | A salvage or a rollback drops the decision | Its deferred votes go with it. After a mere restart they stay, and may approve a doubted decision, which excludes nothing |
 | The key's honest owner runs a signer | It retries until the decision ends. The answer is `unsettled`, which slows none of its other requests in the Rust client, by reading |
 
+## Under a time lock
+
+At first only the live epoch was asked whether a key is revoked. [A tester showed](../testing/copies-stops-and-keepers-on-real-processes.md#a-time-lock-leaves-t14-open) that a lock of two days then gave a thief two days to spoil every open decision.
+
+| Also defer the approvals of | Verdict |
+|---|---|
+| A key that a waiting proposal revokes | A power cut, a rival or the thief's own veto ends that proposal, and his votes would count again |
+| **A key that the committee is held for** | Chosen. That record begins with the quorum's last approval, and ends only when the key is revoked or pardoned. It also covers a reported key that was removed |
+
+So a veto counts no deferred vote. That delays no payment, since the committee is held until its pardon anyway. After the pardon the vote counts when it is sent again, as signers do, and otherwise at the deadline. An ordinary vote now also asks whether the shard has any hold, which is one comparison. The evaluator of the test of rules needed no change, since its rotations have no lock.
+
+Before the revocation has its quorum, the thief's votes still count at once. Otherwise a minority could delay any member's votes.
+
 ## What it does not do
 
 A vote that was acknowledged before the revocation stays counted, by promise D. If one honest vote then completes the decision, it is held. Members see that vote on the open decision, and can reject it first.
@@ -50,4 +63,4 @@ The answer reuses `unsettled`, so that clients of 0.9.0 can read it. Its text th
 
 [`deferred.rs`](../../crates/shard/tests/rules/deferred.rs) has the rules, and [`revoked_votes.rs`](../../crates/quorate/tests/users/executor/revoked_votes.rs) both endings on real processes. The test of every way to vote under three rules predicts each deferral with its own evaluator. It and one script of the simulator had expected such a vote to count at once, and now judge it after the deadline.
 
-The simulator's seeds draw deferred votes amid their faults, and the checker judges those as it does any delayed vote. No seed notices if the cure is taken out, since the old order of votes broke no promise that the checker knows. The scripted tests do.
+The simulator's seeds draw deferred votes amid their faults, and the checker judges those as it does any delayed vote. No seed notices if the cure is taken out, since the old order of votes broke no promise that the checker knows. The scripted tests do. A judge of the plain cases, `5082b893`, found nothing in 300 seeds with the cure taken out, and was reverted. It wanted a vote that was first sent after its key had been shown as revoked, and the load probably draws too few of those.

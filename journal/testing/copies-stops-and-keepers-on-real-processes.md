@@ -1,6 +1,6 @@
 # Copies, stops and keepers on real processes
 
-> A tester who wrote none of them tried the cures of V31, M13, T14 and C7, and the stoppers. No answer was wrong. One kind of child escaped the executor's kill, which is mended, and a time lock leaves T14 open.
+> A tester who wrote none of them tried the cures of V31, M13, T14 and C7, and the stoppers. No answer was wrong. One kind of child escaped the executor's kill, which is mended, and a time lock left T14 open, which is mended too.
 
 The tester was a model. It ran debug builds on a very busy machine, with fleets of one to seven nodes at level 8. The first four cures ran mostly on a build just after `faf4a7af`, and the stoppers on `299bd16b`.
 Each schedule ran once, from scripts that were not kept. Their votes were signed by code that shares nothing with the product, so a kill could follow a reply at once.
@@ -30,7 +30,7 @@ A vote is deferred only if the *live* epoch has revoked its key. Under a time lo
 4. Once the revocation has executed, the approval's clearance is `revoked` for ever.
 
 Nothing is paid wrongly, and the manual says that an earlier vote stays counted. But with a lock of two days, a thief has two days to spoil every open decision.
-A cure might also defer the approvals of a key that a waiting revocation names. It must then count them if that revocation is vetoed. That was not tried.
+A cure might also defer the approvals of a key that a waiting revocation names. It must then count them if that revocation is vetoed. That [was built later](../rules/deferred-votes.md#under-a-time-lock).
 
 ## What held
 
