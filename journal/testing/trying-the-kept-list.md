@@ -16,4 +16,6 @@ A stopped fleet of five nodes, with three replicas, is copied. One side removes 
 
 In the last row the operator has not followed the manual. But the command takes the list, and the status does not show the mistake. We did not try whether giving up again mends it after that start, or what a further fault then costs.
 
+[That is mended since](../fleet/bugs/m102-an-abandoned-removal-lasts.md#the-third-fix-the-list-is-only-borrowed).
+
 D2 needs snapshots of memory, which we cannot take of real processes. M104, B13 and E33 were not tried, for lack of time.

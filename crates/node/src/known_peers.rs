@@ -113,6 +113,9 @@ pub struct KnownPeers {
     /// Its number, which 0.8.0 did not note.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rival: Option<NodeId>,
+    /// [`Self::admitted`] came from a file that an operator brought, which may be of the wrong timeline.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_borrowed: bool,
     /// The fleet committee's newest epoch that its witness has held.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fleet_epoch: Option<FleetEpoch>,
@@ -135,6 +138,7 @@ impl KnownPeers {
             last_start: 0,
             has_a_rival: false,
             rival: None,
+            is_borrowed: false,
             fleet_epoch: None,
             later: BTreeSet::new(),
         }
@@ -208,6 +212,7 @@ impl KnownPeers {
     /// Forgets who was in the fleet in a timeline that is given up, and takes the word of a `kept` node.
     /// Without one it goes by the charter, and after a split it waits for the caller.
     pub fn leave_timeline(&mut self, kept: Option<Self>) {
+        self.is_borrowed = kept.is_some();
         match kept {
             Some(Self { admitted, later, fleet_epoch, .. }) => {
                 (self.admitted, self.later, self.fleet_epoch) = (admitted, later, fleet_epoch);
@@ -243,6 +248,18 @@ impl KnownPeers {
         self.removed |= news.is_out(self.node);
         self.later.retain(|id| *id >= news.next_node);
         std::mem::replace(&mut self.admitted, news) != self.admitted
+    }
+
+    /// Takes the fleet's roster in place of a borrowed one, though it may be older. Of the nodes that are out,
+    /// only its `members` come back.
+    ///
+    /// The core must have caught up with that roster. Until then nothing tells a removal of the abandoned
+    /// time from an earlier one, whose key may be a thief's.
+    pub fn take_kept_roster(&mut self, news: Admitted, members: &BTreeSet<NodeId>) {
+        let is_kept = |it: &&Peer| members.contains(&it.id) || !self.admitted.is_out(it.id);
+        let peers = PeerList(news.peers.0.iter().filter(is_kept).cloned().collect());
+        self.admitted = Admitted { peers, ..news };
+        (self.removed, self.is_borrowed) = (self.admitted.is_out(self.node), false);
     }
 
     /// Notes that these nodes have joined, unless it has learnt their roster meanwhile.
@@ -386,6 +403,11 @@ fn a_kept_roster_takes_the_place_of_abandoned_removals_and_revivals() {
     assert!(!known.removed);
     known.learn(admitted(2, 0, &[(1, 1), (2, 2)]));
     assert!(known.admitted.is_out(0), "the kept timeline's next removal counts");
+
+    // That list was of the abandoned side. The core still needs node 3, which was removed before the fork.
+    assert!(known.is_borrowed);
+    known.take_kept_roster(admitted(1, 0, &[(0, 0), (2, 2), (3, 3)]), &[0, 2].into());
+    assert_eq!((known.admitted, known.is_borrowed), (admitted(1, 0, &[(0, 0), (2, 2)]), false));
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! A node's list of peers only moves forwards, and it may have moved with the timeline that is given up. The
 //! node cannot tell a removal of that time from an earlier one, whose key may be a thief's. So the operator
-//! brings the list of a node that is kept, unless this one has only ever known the founders.
+//! brings the list of a node that is kept, unless this one has only ever known the founders. A list does not
+//! say of which timeline it is, so it counts only until the node has caught up with the fleet's roster.
 
 use crate::command::Args;
 use crate::config::{Config, read_charter};

@@ -51,3 +51,19 @@ So `--give-up-timeline` takes that file with `--roster-from`, and the list is ri
 **Cost.** A runbook for such a fleet needs one more step. A stale copy lets in nodes that were removed since, until the node has caught up. The command refuses its own list, another fleet's, a damaged one, and one of a node that had never run.
 
 **Tests.** The expected failure passes once it gives the file, which a right fix has to ask for. The test of the old way out, by deleting the list, now takes the new one. Two more cover a growth and the refusals.
+
+## The third fix: the list is only borrowed
+
+[A tester](../../testing/trying-the-kept-list.md) gave the command a list of the abandoned side. The node then refused a true peer for ever, while the status said `healthy`.
+So the first fix is back beside the second. A list that an operator has brought is noted as borrowed, and gives way to the fleet's roster once the node has caught up with that. The file gets the node as far as the ledger, and the ledger has the last word.
+
+| Option, weighed by reading | What speaks against it |
+|---|---|
+| Refuse a list that equals the node's own | The right list does too, if every change came before the fork |
+| Put a digest of the ledger into the list, and refuse one that this disk has | So has the list of a kept node that has been down since the fork. No list of 0.9.0 has a digest |
+| Only show the difference in the status | The operator would have to mend what the node can mend itself |
+
+**Cost.** It is that of the first fix. If a kept revival is not yet listed in the roster, the dead machine's key is back until its order comes by gossip.
+A wrong list can still keep the node from catching up, or have it exit as removed. Then the status is not `healthy`, and the command must be run again with the right list.
+
+**Test.** `it_forgets_them_even_if_it_is_given_a_list_of_the_abandoned_side`.

@@ -287,6 +287,19 @@ fn it_also_forgets_the_nodes_that_joined_in_that_timeline() {
     after_an_abandoned(grow, 6, &[0, 1]).give_up_and_await_health(&[0, 1]);
 }
 
+/// The command cannot tell, since a list does not say of which timeline it is.
+#[test]
+fn it_forgets_them_even_if_it_is_given_a_list_of_the_abandoned_side() {
+    let network = after_an_abandoned_removal(&[0]);
+    network.quorate(
+        "node --config nodes/0/node.toml --give-up-timeline --roster-from abandoned/1/node.peers.json",
+    );
+    assert_eq!(count_admitted(&network, 0), 3);
+    network.cluster.start_all().unwrap();
+    until("all are ready", || network.quorate("fleet status").starts_with("healthy"));
+    until("it admits the founders again", || count_admitted(&network, 0) == 0);
+}
+
 #[test]
 fn it_gives_up_nothing_until_it_has_a_sound_list_of_another_node() {
     let network = after_an_abandoned_removal(&[0]);
