@@ -110,6 +110,19 @@ What is left is a kept ledger with no hash and no rotation since the fork, or an
 The counts still judge these. If the kept timeline has since reached level 8, its first record has the whole ladder of earlier hashes, and one that differs now overrules the counts.
 Otherwise the two executions in `a_fork_at_level_7_is_judged_by_counts` leave the same evidence. The attacker noted that this proves only that both get one answer, and that `interrupted` is the safe one. We keep `approved`, as 0.9.0 does: the other answer would hide the whole generation after every plain copy, to guard against a resume.
 
+A second reader objected that the other half, in which the counts hide earlier decisions, had no execution, and that no test compared the evidence. `proofs/level_7.rs` now has three pairs. Each compares all records of the kept ledger, and every byte of the abandoned replicas' disks.
+
+| After the approval, the abandoned side | In both executions it reads |
+|---|---|
+| Restarts | `approved` |
+| Rotates in the same generation, as the kept side does | `interrupted`, like all of that generation |
+| Makes a rotation that the kept ledger has too, and then another | `interrupted`, like all of that generation |
+
+We had guessed that the ledgers would be equal at once. They were not, since a link has its date, and a term's first mark has its entry. So the machines resume with their clocks, and the test tries again until a rotation falls on a fixed entry and millisecond.
+
+The third pair is the weakest. It shows that a shared record is no *proof*, but its second execution needs the same requests to reach both sides in the same millisecond. A design that accepted that risk could keep the decisions from before the last shared rotation.
+It would have to find that record from the log's archived proposals, and count the outcomes before it from their votes, since level 7 stored neither. We did not build it.
+
 | With this taken out | Of the 40 random forks, these fail | Scripts that fail |
 |---|---|---|
 | All hashes but the newest | 10 | 6 |

@@ -1,5 +1,7 @@
 //! The hashes of a shard's outcomes in its ledger: when they are recorded, and what a salvage makes of them.
 
+mod level_7;
+
 use crate::items::Item;
 use crate::script::Script;
 use quorate_core::timeline;
@@ -354,47 +356,6 @@ fn a_log_that_nobody_gives_up_keeps_what_no_record_contradicts() {
         let outcome = back_from_a_quiet_original(is_before_the_copy, Script::found_another);
         assert_eq!(outcome, Ok(Outcome::Approved));
     }
-}
-
-/// The fork is at level 7. In one execution the disks are copied just after an approval, and the copy is given up. In
-/// the other the machines are copied with their memory just before it, and the original restarts and is given up.
-fn around_a_copy_at_level_7(is_before_the_copy: bool, upgrades: bool) -> Result<Outcome, Refusal> {
-    let mut scenario = Scenario { first_level: OLDEST_LEVEL, ..Scenario::calm(7, 3, 1) };
-    (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (1000, NEVER_MS);
-    let mut script = Script::new(scenario);
-    let (all, shard) = (script.others(&[]), script.replicas(0));
-    let witness = script.others(&shard)[0];
-    let past = script.go_on((3, 0));
-    let early = is_before_the_copy.then(|| script.approved(witness));
-    let memories = script.snapshots();
-    let item = early.unwrap_or_else(|| script.approved(witness));
-    script.world.sleep(3000);
-    script.go_on((0, 1));
-    let disks = script.back_up(&shard);
-    // The kept timeline runs on, which is all that an original and a resumed copy do.
-    script.resume_all(&memories);
-    script.rotate_apart(witness, 1);
-    script.approved(witness);
-    if upgrades {
-        script.upgrade_in_turn(&all);
-    }
-    script.world.sleep(MINUTE_MS + 5000);
-    script.meet(&disks, false);
-    script.assert_approved(witness, &past);
-    script.outcome(witness, &item)
-}
-
-/// Past the bounds. Level 7 has put nothing about that approval into the kept ledger in either execution.
-#[test]
-fn a_fork_at_level_7_is_judged_by_counts() {
-    assert_eq!(around_a_copy_at_level_7(true, false), Ok(Outcome::Approved));
-    assert_eq!(around_a_copy_at_level_7(false, false), Ok(Outcome::Approved));
-}
-
-#[test]
-fn the_first_record_after_the_upgrade_overrules_those_counts() {
-    assert_eq!(around_a_copy_at_level_7(true, true), Ok(Outcome::Approved));
-    assert_eq!(around_a_copy_at_level_7(false, true), Err(Refusal::Interrupted));
 }
 
 /// The copy is made just after the approval with this number, or just before it. The kept timeline then comes to
