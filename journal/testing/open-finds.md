@@ -20,7 +20,6 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 ## Seen, but with no test
 
 - With a shelf and a retention, archived records that are destroyed on every replica cannot be computed again once the first pack is pruned. The shelf's CPU at the peak is unmeasured, a refill missed its goal, and no outsider has tried it. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
-- [`--give-up-timeline --roster-from` takes a list of the abandoned side](trying-the-kept-list.md). The node then refuses a peer that only that side had removed, while the status says `healthy`.
 - [A time lock leaves T14 open](copies-stops-and-keepers-on-real-processes.md#a-time-lock-leaves-t14-open). In a 2-of-3 with a lock, let Alice approve a decision, run `key revoke` on Carol's key, and approve with that key while the revocation waits. The vote counts at once, Bob's is refused, and the approval is held for ever.
 - An old copy that is unpacked over a node's data [still counts in four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk), by reading. No seed draws an unpacking.
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.

@@ -10,7 +10,6 @@ Losses and wrong answers come before any work on speed.
 
 | | State | Next step |
 |---|---|---|
-| D2, a list after resumed machines | It has a test that is expected to fail | Put the last open into the bookmark |
 | M13, a busy shard | It can lose the last second before a fork, **which 0.9.0 kept** after a plain copy | A hash for every outcome would cure it, at a cost in ledger |
 | V31 | [Mended](../consensus/storing-the-passage.md), but for an original that stopped within a minute of its first decision | The cure adds a second wave to each rotation, from 21 to 44 ms in the simulator. Design the seal of storms together with that entry's cheaper form, since a mark that needs no sync would reopen V31 |
 | M96, and M13 at level 7 | [A second reader](what-gave-way-in-0100.md#a-later-reading) refused the arguments that no fix exists | Give each two executions with equal ledgers, or a cure |
