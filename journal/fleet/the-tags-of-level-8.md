@@ -53,6 +53,8 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | A stored roster | 2, in place of the tag of its optional limits | The limits, and then the shelf | That order |
 | A message between nodes | The last | `Shelf` | That order |
 | A store | The last change, the last step of a refill, and a tail of each head | Which groups are shelved | That order |
+| An archive record | 7 | A decision, after the hash of earlier outcomes and the date of later opens | The log's first entry of level 8 |
+| A bookmark | Four trailing bytes | A hash of the shard's opens | The log's first entry of level 8 |
 | A watch's cursor | | A hash of the events up to it | `HASHED_CURSORS` |
 | A store | | Rolls for its long lists, and each archive file's list of committees | `STORE_SUMMARIES` |
 | The first entry of level 8 | | A full table of dates from level 6 gets a peak (M91) | |
