@@ -62,6 +62,8 @@ pub fn migrate(config_files: &[PathBuf], agrees: bool) -> Result<String> {
 struct Review {
     /// Their standing reports may be all that is left of a revocation which a quorum had approved.
     reported: BTreeSet<Name>,
+    /// The same under an earlier epoch, so it is level 8 that may hold them.
+    reported_earlier: BTreeSet<Name>,
     /// Their fleet was restored, and they have not pardoned the loss since.
     unpardoned: BTreeSet<Name>,
     /// Why some nodes' ledgers could not be read.
@@ -90,6 +92,7 @@ impl Review {
         }
         for (_, shard) in longest.into_values() {
             review.reported.extend(shard.reported);
+            review.reported_earlier.extend(shard.reported_earlier);
             review.unpardoned.extend(shard.unpardoned);
         }
         review
@@ -99,8 +102,14 @@ impl Review {
         let (mut review, since_restore) = (Self::default(), generations_since_restore(ledger));
         for name in ledger.committees().filter(|name| *name != Name::fleet()) {
             let Some(live) = ledger.epoch(&name)? else { continue };
-            if live.may_have_been_revoking(&standing_reports(&live, ledger.reports(&live)?)) {
+            let reported = standing_reports(&live, ledger.reports(&live)?);
+            if live.may_have_been_revoking(&reported) {
                 review.reported.insert(name);
+            } else if !reported.is_empty() {
+                let earlier = ledger.links(&name, 1, live.number() - 1)?;
+                if Epoch::any_may_have_accused(earlier.iter().map(|it| &**it.epoch()), &reported) {
+                    review.reported_earlier.insert(name);
+                }
             }
             if is_restored && !has_pardoned_the_restore(ledger, &live, since_restore.as_ref())? {
                 review.unpardoned.insert(name);
@@ -114,6 +123,11 @@ impl std::fmt::Display for Review {
     fn fmt(&self, to: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         for (names, until) in [
             (&self.reported, "until it has revoked or pardoned the keys that are reported there"),
+            (
+                &self.reported_earlier,
+                "from `finish-upgrade` until it has revoked or pardoned the keys that are reported there, \
+                 if their reporters may have been a quorum under an earlier epoch",
+            ),
             (
                 &self.unpardoned,
                 "unless it has rotated with `--pardon lost` since the restore, or was founded after it",
@@ -133,7 +147,9 @@ impl std::fmt::Display for Review {
                 "WARNING: these ledgers could not be checked for what will be held: {why}"
             )?;
         }
-        if self.reported.is_empty() && self.unpardoned.is_empty() && self.unread.is_empty() {
+        if [&self.reported, &self.reported_earlier, &self.unpardoned].iter().all(|it| it.is_empty())
+            && self.unread.is_empty()
+        {
             writeln!(to, "As far as these nodes know, this holds no committee's approvals.")?;
         }
         Ok(())

@@ -7,6 +7,8 @@
 
 mod hindsight;
 
+pub use hindsight::PastReports;
+
 use crate::canonical::Canonical;
 use crate::{
     Config, Endorsement, Epoch, EpochError, EpochNumber, MAX_MEMBERS, MAX_PARDONED, Name, Nonce,

@@ -118,7 +118,14 @@ fn revocation(host: &Host, view: &View<'_>, live: &Epoch) -> Result<Option<Revoc
     let is_wiped = || view.births().iter().any(|it| it.cause == GenerationCause::Wipe);
     let is_restored = (host.settings.stand_ins.earlier.is_some() || is_wiped())
         && live.committee() != Name::fleet();
-    Ok((is_restored || view.has_had_reports(&live.committee())).then_some(Revocation::Unknown))
+    // An elder's oldest revocations left no reports, and its shard may have yet to find them.
+    let may_be_unsearched = || {
+        host.level >= since::RECORDED_HOLDS
+            && live.may_have_had_safeguards()
+            && view.elders().any(|it| it == live.committee())
+    };
+    let may_be_held = is_restored || view.has_had_reports(&live.committee()) || may_be_unsearched();
+    Ok(may_be_held.then_some(Revocation::Unknown))
 }
 
 /// What it cost to make, in members read.

@@ -6,11 +6,22 @@
 
 use crate::reply::{Outcome, ProposalView};
 use crate::{
-    Epoch, IMPLYING_APPROVERS, MAX_REPORTS, MAX_REPORTS_OF_STRANGERS, Pardon, Proposal,
-    ReportedKey, Suspect, Weight,
+    Epoch, EpochNumber, IMPLYING_APPROVERS, MAX_REPORTS, MAX_REPORTS_OF_STRANGERS, Name, Pardon,
+    Proposal, ReportedKey, Suspect, Weight,
 };
 use quorate_crypto::PublicKey;
 use std::collections::{BTreeMap, BTreeSet};
+
+/// A committee's reports since its last pardon, as the ledger has them. Some may have ended with their reporters.
+#[derive(Debug, Default)]
+pub struct PastReports {
+    /// Who has reported each key.
+    pub keys: Vec<ReportedKey>,
+    /// For each of those keys, the epoch that was live at its first report.
+    pub first_under: BTreeMap<Suspect, EpochNumber>,
+    /// Whether the shard has begun a generation since one of the reports.
+    pub span_generations: bool,
+}
 
 impl ReportedKey {
     fn reporters(&self) -> impl Iterator<Item = &PublicKey> {
@@ -23,6 +34,35 @@ impl ReportedKey {
 }
 
 impl Epoch {
+    /// Whether a revocation may have had to wait under this epoch, or under one before it.
+    pub fn may_have_had_safeguards(&self) -> bool {
+        (self.number() > 1 || self.config().safeguards.is_some())
+            && self.committee() != Name::fleet()
+    }
+
+    /// Whether the search of the old history may hold a committee for what is `reported`, if that history is not
+    /// whole. `earlier` are the epochs before its live one. It errs toward yes, since no report shows its age.
+    pub fn any_may_have_accused<'a>(
+        earlier: impl IntoIterator<Item = &'a Self>,
+        reported: &[ReportedKey],
+    ) -> bool {
+        earlier.into_iter().any(|it| !it.may_have_accused(reported).is_empty())
+    }
+
+    /// Those of the `reported` keys whose revocation may have had its quorum, and waited, under this very epoch.
+    /// [`Suspect::LOST`] stands for any that its signers had no place to report.
+    pub fn may_have_accused(&self, reported: &[ReportedKey]) -> Vec<Suspect> {
+        if self.config().safeguards.is_none() {
+            return Vec::new();
+        }
+        let full = self.full_reporters(reported);
+        let has_quorum = |it: &&ReportedKey| {
+            self.may_stand_for_a_quorum(&it.reporters().chain(full.iter().copied()).collect())
+        };
+        let unnamed = self.may_have_revoked_unnamed(reported).map(|_| Suspect::LOST);
+        reported.iter().filter(has_quorum).map(|it| it.key).chain(unnamed).collect()
+    }
+
     /// Whether it has safeguards, and these reports may be all that is left of an
     /// [unfinished](crate::reply::Revocation::Unfinished) revocation.
     pub fn may_have_been_revoking(&self, reported: &[ReportedKey]) -> bool {

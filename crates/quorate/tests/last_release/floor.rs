@@ -118,6 +118,30 @@ fn the_review_names_the_committees_that_the_migration_holds() {
 }
 
 #[test]
+fn both_reviews_name_a_committee_whose_reporters_were_a_quorum_under_an_earlier_epoch() {
+    let (network, sh) = fleet_at_level_6(3);
+    sh(r#"for who in a b g; do "$old" key generate $who.key; done
+        for name in stray reported; do
+            "$old" committee found $name a.pub b.pub --threshold 1 --guardian g.pub -k g.key -k a.key -k b.key -y
+        done
+        "$old" rotation propose stray --revoke b.pub --approve -k a.key -y
+        "$old" rotation propose reported --revoke b.pub -k g.key -y
+        for name in stray reported; do
+            "$old" rotation propose $name --remove g --approve -k a.key -k b.key -y
+        done"#);
+    network.kill(0..3);
+    let said = sh(r#""$new" cluster migrate --dir . --yes"#);
+    assert!(said.contains("under an earlier epoch: reported\n"), "{said}");
+    network.heal();
+    network.quorate("fleet status --healthy --wait 5min");
+    let said = sh(r#""$new" fleet finish-upgrade -k fleet/operator.key -y 2>&1"#);
+    assert!(said.contains("under an earlier epoch: reported\n"), "{said}");
+    let hold = |name: &str| sh(&format!(r#""$new" committee show {name} --json"#));
+    until("it is held", || hold("reported").contains("unfinished"));
+    assert!(!hold("stray").contains("unfinished"));
+}
+
+#[test]
 fn the_review_names_a_committee_whose_pardon_came_before_a_second_restore() {
     let (first, sh) = fleet_at_level_6(3);
     sh(r#""$old" key generate a.key

@@ -1,14 +1,16 @@
 //! Drives the [search of the history](HistorySearch) from before level 7.
 //!
-//! One stretch is out at a time, and the disk then rests for as long as that took. A new leader begins
-//! the present committee's search again.
+//! One stretch is out at a time, and the disk then rests for as long as that took. The committees take turns,
+//! so a long or damaged history keeps only its own committee waiting. A new leader begins each unfinished
+//! search again.
 
 use crate::replicated::Replicated;
-use crate::state::{ArchiveReader, Command, FirstReports, HistorySearch};
+use crate::state::{ArchiveReader, Command, HistorySearch};
 use crate::{Effect, Output};
 use quorate_consensus::Term;
 use quorate_protocol::ledger::{Ballot, Head};
-use quorate_protocol::{EpochNumber, Failure, Name};
+use quorate_protocol::{EpochNumber, Failure, Name, PastReports};
+use std::collections::BTreeMap;
 
 /// How soon a stretch that the disk could not give is read again.
 const RETRY_MS: u64 = 1000;
@@ -35,16 +37,20 @@ impl Stretch {
     pub fn run(
         &mut self,
         archive: &impl ArchiveReader,
-        first_reports: impl FnOnce(EpochNumber) -> Result<Option<FirstReports>, Failure>,
+        past_reports: impl FnOnce(EpochNumber) -> Result<PastReports, Failure>,
     ) {
-        self.has_failed = self.search.advance(archive, first_reports).is_err();
+        self.has_failed = self.search.advance(archive, past_reports).is_err();
     }
 }
 
 #[derive(Default)]
 pub(super) struct Searcher {
-    /// The search that is under way, between two stretches.
+    /// The search whose turn it is, or whose finding has yet to be logged.
     search: Option<HistorySearch>,
+    /// The others that have begun.
+    paused: BTreeMap<Name, HistorySearch>,
+    /// The committee that had the last turn.
+    last: Option<Name>,
     /// When the stretch that is out left.
     out_since: Option<u64>,
     rests_until: u64,
@@ -59,10 +65,19 @@ impl Searcher {
         (ballot, witnessed): (Ballot, Head),
         out: &mut Output,
     ) {
+        // A pardon can end a search that has begun.
+        if !shard.state.has_history_to_search() {
+            self.paused.clear();
+        }
         if self.next_deadline(shard) > now {
             return;
         }
-        self.search = self.search.take().or_else(|| shard.state.begin_search());
+        if self.search.is_none() {
+            self.last = shard.state.next_to_search(self.last);
+            let resume =
+                |name| self.paused.remove(&name).or_else(|| shard.state.begin_search(name));
+            self.search = self.last.and_then(resume);
+        }
         let is_ready = |it: &mut HistorySearch| {
             witnessed.length >= it.ledger_length && shard.checkpoints.are_stored()
         };
@@ -81,7 +96,10 @@ impl Searcher {
             && let Some(since) = self.out_since.take()
         {
             self.rests_until = now + if stretch.has_failed { RETRY_MS } else { now - since };
-            self.search = Some(stretch.search);
+            match stretch.search.finding() {
+                Some(_) => self.search = Some(stretch.search),
+                None => _ = self.paused.insert(stretch.committee(), stretch.search),
+            }
         }
     }
 
@@ -97,7 +115,7 @@ impl Searcher {
 
     /// Whether a search is under way.
     pub fn is_busy(&self) -> bool {
-        self.search.is_some() || self.out_since.is_some()
+        self.search.is_some() || !self.paused.is_empty() || self.out_since.is_some()
     }
 
     /// When the next stretch is due.

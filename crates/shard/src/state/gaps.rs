@@ -54,6 +54,11 @@ impl ShardState {
         self.last_loss() >= Some(Loss::Ended { uptime_ms: self.saved.v6.trims.kept_from_ms() })
     }
 
+    /// Whether it has had a loss at any time, even before all that the retention has kept.
+    pub(super) fn has_ever_lost_some(&self) -> bool {
+        self.last_loss().is_some()
+    }
+
     pub(super) fn known_gaps(&self, now: Clocks) -> KnownGaps {
         let restarts = self.saved.recovery.gaps.iter().filter(|it| it.cause == GapCause::Restart);
         KnownGaps {

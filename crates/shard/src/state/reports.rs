@@ -22,7 +22,7 @@ pub(super) use elders::{Inquiries, Inquiry};
 pub(super) use holds::Holds;
 pub(super) use inferred::CutShort;
 pub(super) use old_history::Unsearched;
-pub use old_history::{Finding, FirstReports, HistorySearch};
+pub use old_history::{Finding, HistorySearch};
 pub use salvage::Witnessed;
 
 use super::folded::Next;
@@ -372,6 +372,7 @@ impl ShardState {
             self.end_reports(slot, live, parent);
         }
         self.end_holds(slot, live);
+        self.end_search_if_pardoned(live);
         self.infer_from_leavers(live, parent);
         for (by, stolen) in implied_by(link, parent, self.backing()) {
             self.imply(slot, by, &[stolen]);

@@ -15,6 +15,7 @@ mod horizons;
 mod lineage;
 mod model;
 mod named_rules;
+mod old_history;
 mod payments;
 mod proofs;
 mod public_bugs;

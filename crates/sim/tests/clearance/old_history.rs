@@ -2,8 +2,8 @@
 
 use super::doubts::{LOCK, backed_by_four};
 use super::*;
-use quorate_sim::LEVEL_OF_OLD_DATA;
-use reply::Revocation::Unfinished;
+use quorate_sim::{LEVEL_OF_OLD_DATA, Lane};
+use reply::Revocation::{Unfinished, Unknown};
 
 impl Story {
     /// Raises the level by one as an operator does, node by node, so that no shard begins a generation.
@@ -89,6 +89,94 @@ fn the_search_reaches_every_committee_past_a_long_chain_and_a_long_history() {
         story.script.name = name;
         assert_eq!(story.script.view(0).revocation, Some(Unfinished), "{name}");
     }
+}
+
+#[test]
+fn it_is_held_too_if_the_shard_has_lost_its_disks_at_level_6_or_7() {
+    for is_migrated_first in [false, true] {
+        let mut story = Story::cut_short_by_a_rival(Scenario::calm(9, 3, 1));
+        is_migrated_first.then(|| story.after_the_migration());
+        assert_eq!(story.after_a_salvage(), None);
+        (!is_migrated_first).then(|| story.after_the_migration());
+        story.upgrade();
+        assert_eq!(story.script.view(0).revocation, Some(Unfinished), "M96");
+        story.pardon_the_thief();
+        assert_eq!(story.after_a_salvage(), None);
+    }
+}
+
+#[test]
+fn but_not_for_a_reporter_who_was_a_quorum_only_before_the_report() {
+    let mut story =
+        Story::of(Scenario { first_level: LEVEL_OF_OLD_DATA, ..Scenario::calm(9, 3, 1) });
+    story.rotate(0, |it| {
+        (it.members[0].weight, it.rotation_threshold, it.safeguards) = (3, 3, Some(LOCK));
+    });
+    let last = story.prepare_edit(0, |it| (it.members[0].weight, it.rotation_threshold) = (1, 2));
+    story.after_waiting_out(last);
+    let lone = story.own_revocation_by(1);
+    story.script.insist(0, lone).unwrap();
+    let last = story.prepare_edit(0, |it| it.safeguards = None);
+    story.after_waiting_out(last);
+    assert_eq!(story.after_the_migration(), None);
+    story.upgrade();
+    assert_eq!(story.script.view(0).revocation, None);
+}
+
+impl Story {
+    /// Each stretch of the search takes three seconds.
+    fn begin_a_slow_search(&mut self) {
+        assert_eq!(self.after_the_migration(), None);
+        for node in self.script.world.ids() {
+            self.script.world.machine(node).slow_lanes_ms.insert(Lane::Backlog, 3000);
+        }
+        self.order_upgrade_in_turn(7);
+        self.script.world.sleep(1500);
+        assert_eq!(self.script.view(0).revocation, Some(Unknown), "M96");
+    }
+
+    fn first_known_hold(&mut self) -> Option<reply::Revocation> {
+        let next = |_| {
+            self.script.world.sleep(20);
+            self.script.view(0).revocation
+        };
+        (0..1000).map(next).find(|it| *it != Some(Unknown)).expect("the search ends")
+    }
+}
+
+#[test]
+fn a_committee_that_is_asked_for_is_searched_before_the_others() {
+    let mut story = Story::cut_short_by_a_rival(Scenario::calm(9, 3, 1));
+    let names = ["z1", "z2", "z3"].map(|it| it.parse().unwrap());
+    for name in names {
+        story.found(name);
+        story.rotate(0, |_| {});
+        story.prepare_edit(0, revoke_thief);
+    }
+    story.begin_a_slow_search();
+    assert_eq!(story.first_known_hold(), None);
+    story.script.name = names[0];
+    assert_eq!(story.script.view(0).revocation, Some(Unknown));
+}
+
+#[test]
+fn until_the_search_is_over_neither_the_shard_nor_the_witnesses_clear_the_committee() {
+    let mut story = Story::cut_short_by_a_rival(Scenario::calm(9, 3, 1));
+    let loot = story.decide(THIEF, THIEF);
+    story.begin_a_slow_search();
+    assert_eq!(story.tally(loot.read()).clearance, Some(Frozen));
+    assert_eq!(story.first_known_hold(), Some(Unfinished));
+
+    let mut story = Story::cut_short_by_a_rival(Scenario::calm(9, 3, 1));
+    story.begin_a_slow_search();
+    let shard = story.script.replicas(0);
+    story.script.cut_power(&shard);
+    let witness = story.script.others(&shard)[0];
+    assert_eq!(story.script.view(witness).revocation, Some(Unknown));
+    shard.iter().for_each(|node| story.script.world.machine(*node).disk.wipe());
+    story.script.start(&shard);
+    story.script.world.sleep(30_000);
+    assert_eq!(story.script.view(0).revocation, Some(Unfinished));
 }
 
 #[test]
@@ -180,7 +268,8 @@ fn where_the_history_is_gone_four_approvers_leave_what_five_do_so_both_are_held(
 
 /// These are the other two.
 #[test]
-fn and_two_lone_proposers_leave_what_a_quorum_does_so_neither_is_held_without_safeguards() {
+fn and_two_lone_proposers_leave_what_a_quorum_does_so_both_are_held_though_the_safeguards_are_gone()
+{
     let [of_loners, of_quorum] = [false, true].map(|has_quorum| {
         let mut scenario = Scenario { retention_ms: Some(8000), ..Scenario::calm(9, 3, 1) };
         scenario.tuning.checkpoint_ms = 1000;
@@ -195,7 +284,7 @@ fn and_two_lone_proposers_leave_what_a_quorum_does_so_neither_is_held_without_sa
         story.script.world.sleep(900_000);
         story.script.epoch = story.script.view(0).epoch;
         assert_eq!(story.upgrade_in_turn(LEVEL_OF_OLD_DATA), None);
-        assert_eq!(story.upgrade_in_turn(7), None);
+        assert_eq!(story.upgrade_in_turn(7), Some(Unfinished), "M96");
         story.what_is_left()
     });
     assert_eq!(of_quorum.0[0].implied_by.len(), 2);

@@ -67,8 +67,6 @@ struct Run {
     needless_holds: usize,
     /// No fault ends a revocation.
     is_calm: bool,
-    /// The shard has been wiped, rolled back or restored.
-    has_lost_history: bool,
 }
 
 impl Run {
@@ -94,7 +92,6 @@ impl Run {
             told,
             needless_holds: 0,
             is_calm: false,
-            has_lost_history: false,
         }
     }
 
@@ -160,7 +157,7 @@ impl Run {
 
         let (shown, model) = (self.story.script.view(0).revocation, &self.model);
         let must_hold = match is_unlocked {
-            true => !model.accused.is_empty() && !self.has_lost_history,
+            true => !model.accused.is_empty(),
             false => !model.held.is_empty(),
         };
         let may_hold = !model.held.is_empty() || model.is_lost || model.has_restarted;
@@ -274,7 +271,6 @@ impl Run {
             _ => return self.restore(),
         }
         self.model.has_restarted |= self.model.has_had_reports;
-        self.has_lost_history |= fault != Step::PowerCut;
         self.model.is_guessed |= self.level < 8 && fault != Step::PowerCut;
         script.start(if fault == Step::PowerCut { &all } else { &shard });
         script.world.sleep(15_000);

@@ -6,10 +6,10 @@ use super::view::{Chain, View};
 use crate::Error;
 use quorate_planted::planted;
 use quorate_protocol::ledger::{Filing, Record};
-use quorate_protocol::{Epoch, EpochNumber, Name, ShardId, Suspect};
+use quorate_protocol::{Epoch, EpochNumber, Name, PastReports, ReportedKey, ShardId};
 use quorate_store::Store;
 use serde::{Deserialize, Deserializer, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The index of each committee's last record of one kind. Each such record points to the one before it.
 #[derive(Default, Clone, PartialEq, Serialize, Deserialize)]
@@ -103,29 +103,31 @@ impl<'a> View<'a> {
 }
 
 impl Chain {
-    /// For each key that is reported since the pardon in epoch `since`, the epoch that was live at its
-    /// first report. It gives nothing if the shard has begun a generation since one of those reports.
-    pub fn first_reports(
-        &self,
-        since: EpochNumber,
-    ) -> Result<Option<BTreeMap<Suspect, EpochNumber>>, Error> {
-        let (mut index, mut firsts) = (self.newest_report, BTreeMap::new());
+    /// The reports since the pardon in epoch `since`, which is 1 if there has been none.
+    pub fn past_reports(&self, since: EpochNumber) -> Result<PastReports, Error> {
+        let (mut index, mut past) = (self.newest_report, PastReports::default());
+        let mut found = BTreeMap::<_, (u64, BTreeSet<_>)>::new();
         while index > 0 {
             let (filing, earlier) = read_report(&self.stored, self.shard, index)?;
             if filing.since < since {
                 break;
             }
-            if index < self.last_generation && !planted!("search-trusts-a-restart") {
-                return Ok(None);
+            past.span_generations |=
+                index < self.last_generation && !planted!("search-trusts-a-restart");
+            if index <= self.length && !filing.is_flag_of_hold() {
+                let (first, reporters) = found.entry(filing.stolen).or_default();
+                *first = index;
+                reporters.insert(filing.reporter);
             }
-            firsts.extend((index <= self.length).then_some((filing.stolen, index)));
             index = earlier;
         }
-        let live_at = |(key, index)| {
-            let link = self.newest.map(|it| it.within(&self.stored, self.shard, index));
-            Ok((key, link.transpose()?.flatten().map_or(0, |it| it.number)))
-        };
-        firsts.into_iter().map(live_at).collect::<Result<_, _>>().map(Some)
+        for (key, (first, reporters)) in found {
+            let link = self.newest.map(|it| it.within(&self.stored, self.shard, first));
+            past.first_under.insert(key, link.transpose()?.flatten().map_or(0, |it| it.number));
+            let implied_by = reporters.into_iter().collect();
+            past.keys.push(ReportedKey { implied_by, ..ReportedKey::by_nobody(key) });
+        }
+        Ok(past)
     }
 }
 

@@ -35,8 +35,7 @@ impl Searching {
         let (stretch, stored) = (&mut self.stretch, &self.stored);
         let name = stretch.committee();
         stretch.run(stored, |since| {
-            stored
-                .check(stored.chains.as_ref().map_err(Unknown::clone)?[&name].first_reports(since))
+            stored.check(stored.chains.as_ref().map_err(Unknown::clone)?[&name].past_reports(since))
         });
     }
 

@@ -84,6 +84,16 @@ async fn warning_of_holds(session: &Session) -> Result<String> {
         "in each of these a key left in a freeze and was not revoked. This release's payers hold the \
          approvals that rest on it, and `committee history` names it",
     );
+    let clear = views.iter().flatten().filter(|it| it.revocation.is_none());
+    let rotated = Vec::from_iter(clear.map(|it| &it.epoch).filter(|it| it.number() > 1));
+    let read = |live: &&Arc<Epoch>| may_be_doubted(session, Arc::clone(live));
+    let doubts = session.each(Task::CheckingCommittees, &rotated, read).await;
+    let doubted = rotated.iter().zip(&doubts).filter(|(_, it)| matches!(it, Ok(true)));
+    text += &line(
+        doubted.map(|(live, _)| live.committee()).collect(),
+        "this MAY HOLD THE APPROVALS of each of these, until it revokes or pardons what `committee show` \
+         names. A key's reporters there may have been a quorum under an earlier epoch",
+    );
     text += &format!(
         "This review covers the {} that your credential may read. Each shard will also search its \
          history for revocations from before level 7 that never executed, and hold their committees. \
@@ -92,12 +102,23 @@ async fn warning_of_holds(session: &Session) -> Result<String> {
     );
     if let Some(why) = views.iter().find_map(|it| it.as_ref().err()) {
         text += &unchecked(why);
-    } else if let Some(why) = leavers.iter().find_map(|it| it.as_ref().err()) {
+    } else if let Some(why) = leavers.iter().chain(&doubts).find_map(|it| it.as_ref().err()) {
         text += &unchecked(why);
     } else if !found.unreachable.is_empty() {
         text += &unchecked(&format!("no answer from {}", numbered("shard", &found.unreachable)));
     }
     Ok(text)
+}
+
+/// Whether the search of the old history may hold a committee for its reports alone.
+async fn may_be_doubted(session: &Session, live: Arc<Epoch>) -> Result<bool> {
+    let reported = session.client()?.reports(live.committee()).await?.keys;
+    if reported.is_empty() {
+        return Ok(false);
+    }
+    let chain = session.ancestors(live.clone(), 1).await?;
+    let earlier = chain.iter().map(|it| &**it).filter(|it| it.number() < live.number());
+    Ok(Epoch::any_may_have_accused(earlier, &reported))
 }
 
 pub fn describe(Upgrade { level, behind, is_ordered }: &Upgrade) -> String {

@@ -29,7 +29,7 @@ const SUBJECT_BYTES: u64 = 80;
 pub(in crate::state) struct Holds {
     /// No committee's is empty.
     standing: BTreeMap<Name, Standing>,
-    /// What the ledger's last [`Record::HoldsRecorded`] says.
+    /// Whether no hold is inferred. The ledger says so only once the old history has been searched too.
     are_recorded: bool,
 }
 
@@ -41,7 +41,7 @@ struct Standing {
 }
 
 impl ShardState {
-    /// Whether the ledger has every hold, so that none is inferred.
+    /// Whether each hold is recorded as it begins, so that none is inferred.
     pub fn records_holds(&self) -> bool {
         self.saved.v8.holds.are_recorded
     }
@@ -89,7 +89,8 @@ impl ShardState {
         // Every approval asks this. Only `lost` can be held for a loss, and it sorts first.
         let recorded = self.holds_of(self.live_in(slot).committee());
         let first = recorded.and_then(|it| it.subjects.values().next().copied());
-        Cause::shown(first.into_iter().chain(self.inferred_hold(slot)))
+        let shown = Cause::shown(first.into_iter().chain(self.inferred_hold(slot)));
+        shown.or_else(|| self.awaits_search(slot).then_some(Revocation::Unknown))
     }
 
     /// The held keys that `next` neither revokes nor pardons. Their reports do not end with their reporters.
@@ -187,20 +188,25 @@ impl ShardState {
             self.hold(slot, cut_short.into_iter().flatten(), Cause::Earlier);
         }
         self.forget_guesses();
-        self.say_if_holds_are_recorded(true);
+        self.saved.v8.holds.are_recorded = true;
+        self.say_if_every_hold_is_recorded();
+    }
+
+    /// From this record on, the witnesses answer for the shard, and a salvage neither guesses nor searches.
+    pub(super) fn say_if_every_hold_is_recorded(&mut self) {
+        let is_searched = !self.has_history_to_search() || planted!("witnesses-pass-the-search");
+        if self.records_holds() && is_searched {
+            self.saved.ledger.append(Record::HoldsRecorded(true));
+        }
     }
 
     /// A restore has lost whatever holds began after its backup. It writes this record to every witness
     /// before any node starts, so no read from the witnesses takes the backup's holds for all.
     pub(in crate::state) fn stop_recording_holds(&mut self) {
         if self.records_holds() && !planted!("restore-trusts-the-backups-holds") {
-            self.say_if_holds_are_recorded(false);
+            self.saved.v8.holds.are_recorded = false;
+            self.saved.ledger.append(Record::HoldsRecorded(false));
         }
-    }
-
-    fn say_if_holds_are_recorded(&mut self, are_recorded: bool) {
-        self.saved.v8.holds.are_recorded = are_recorded;
-        self.saved.ledger.append(Record::HoldsRecorded(are_recorded));
     }
 
     /// After a salvage, the ledger's word replaces the log's. The caller must count the usage afresh.
@@ -215,7 +221,6 @@ impl ShardState {
             holds.standing.entry(hold.committee).or_default().add(hold, position);
         }
         self.saved.v8.holds = holds;
-        self.skip_what_needs_no_search();
     }
 }
 

@@ -5,9 +5,12 @@
 //! are in the archive, where no replica looks as it applies. So at level 8 a leader reads each committee's
 //! chain and archive once, a stretch at a time, and logs a [`Finding`].
 //!
-//! A finding records a hold for each revocation that nothing has settled. It also drops a guess, but only
-//! where the history is whole and shows no cause for it. The committees with a guess come first, and the
-//! shard records level 7's holds only after those, so no recorded hold ever has to be taken back.
+//! A finding records a hold for each revocation that nothing has settled. Where the history is not whole, it
+//! also holds each key whose reporters may have been a quorum. And it drops a guess, but only where the history
+//! is whole and shows no cause for it. The shard records level 7's holds only once the committees with a guess
+//! have been searched, so no recorded hold ever has to be taken back.
+//!
+//! Until its finding is applied, a committee gives no clearance.
 //! `journal/rules/searching-the-old-history.md` has the argument.
 
 use crate::state::abandoned::{Cuts, Visible};
@@ -19,11 +22,11 @@ use quorate_planted::planted;
 use quorate_protocol::ledger::Cause;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Epoch, EpochNumber, Failure, Fingerprint, Id, MAX_REVOKED, Name, Suspect, Unknown,
+    Epoch, EpochNumber, Failure, Fingerprint, Id, MAX_REVOKED, Name, PastReports, Suspect, Unknown,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 const LINKS_PER_STRETCH: u64 = 64;
@@ -32,8 +35,8 @@ const ITEMS_PER_STRETCH: usize = 1024;
 /// What is left to search. Version 8 stores it as it is.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(in crate::state) struct Unsearched {
-    /// The slots of the committees whose turn has not come.
-    slots: Range<u32>,
+    /// The committees that have no finding yet.
+    committees: BTreeSet<Name>,
     /// The keys that level 7 held as level 8 began, and for which no cause has arisen since.
     guesses: BTreeMap<Name, BTreeSet<Suspect>>,
 }
@@ -44,14 +47,13 @@ pub struct Finding {
     slot: Slot,
     /// The last epoch that the search has read.
     epoch: EpochNumber,
-    /// A quorum approved their revocation, and no epoch up to that one has revoked or pardoned them.
+    /// A quorum approved their revocation, or may have. No epoch up to that one has revoked or pardoned them.
     unsettled: Vec<Suspect>,
     /// Level 7 held them, and the history proves that it had no cause to.
     needless: Vec<Suspect>,
+    /// Whether it rests on the history's being whole.
+    was_whole: bool,
 }
-
-/// For each key that is reported since a pardon, the epoch that was live at its first report.
-pub type FirstReports = BTreeMap<Suspect, EpochNumber>;
 
 /// The search of one committee's history, as far as it has come.
 pub struct HistorySearch {
@@ -72,6 +74,12 @@ pub struct HistorySearch {
     accused: BTreeMap<Suspect, EpochNumber>,
     /// The guesses that may yet prove needless, each with the last epoch that took a power from its key.
     guesses: BTreeMap<Suspect, Option<EpochNumber>>,
+    /// The last epoch under which each key's reporters may have been a quorum, among those that have been replaced.
+    doubted: BTreeMap<Suspect, EpochNumber>,
+    /// These are read in the first stretch.
+    reports: Option<PastReports>,
+    /// Whether the retention and the losses had left all of the history, as far as memory could tell.
+    seemed_whole: bool,
     is_elder: bool,
     finding: Option<Finding>,
 }
@@ -89,24 +97,34 @@ impl HistorySearch {
 
     /// Reads one stretch, and blocks on the disk. After a failure, it can be called again.
     ///
-    /// `first_reports` takes the epoch of a pardon, or else 1. It gives nothing if the shard has begun a
-    /// generation since the first of those reports.
+    /// `past_reports` takes the epoch of a pardon, or else 1.
     pub fn advance(
         &mut self,
         archive: &impl ArchiveReader,
-        first_reports: impl FnOnce(EpochNumber) -> Result<Option<FirstReports>, Failure>,
+        past_reports: impl FnOnce(EpochNumber) -> Result<PastReports, Failure>,
     ) -> Result<(), Failure> {
+        if self.reports.is_none() {
+            self.reports = Some(past_reports(self.began_under.reports_since())?);
+        }
         let Some(last) = self.read_links(archive)? else { return Ok(()) };
         // Only under safeguards does a revocation wait.
         let is_over = !self.has_had_safeguards || self.read_items(archive)?;
+        let is_whole = is_over && self.is_whole(archive)?;
+        if is_over && !is_whole && !planted!("search-trusts-a-broken-history") {
+            self.accuse_the_doubted();
+        }
         self.drop_settled(&last);
         if is_over {
-            let needless = self.needless(archive, first_reports)?;
+            let needless = if is_whole { self.needless() } else { Vec::new() };
             let unsettled = self.accused.keys().copied().collect();
-            self.finding =
-                Some(Finding { slot: self.slot, epoch: last.number(), unsettled, needless });
+            let (slot, epoch) = (self.slot, last.number());
+            self.finding = Some(Finding { slot, epoch, unsettled, needless, was_whole: is_whole });
         }
         Ok(())
+    }
+
+    fn reports(&self) -> &PastReports {
+        self.reports.as_ref().expect("the first stretch has read them")
     }
 
     /// Returns the newest epoch that the witnesses have, if this stretch has reached it.
@@ -128,6 +146,11 @@ impl HistorySearch {
             self.pardoned.extend(names.map(|it| (it, epoch.number())));
         }
         let Some(parent) = self.epoch.replace(epoch.clone()) else { return };
+        // Level 7 has judged the epoch that it found live, and has seen every quorum under a later one.
+        if parent.number() < self.began_under.number() {
+            let accused = parent.may_have_accused(&self.reports().keys);
+            self.doubted.extend(accused.into_iter().map(|key| (key, parent.number())));
+        }
         if !self.guesses.is_empty() {
             for name in parent.demoted_by(epoch).flat_map(|it| names_of(&it.key)) {
                 self.guesses.entry(name).and_modify(|it| *it = Some(epoch.number()));
@@ -181,25 +204,34 @@ impl HistorySearch {
         }
     }
 
-    /// The guesses for which the rules of level 8 would have recorded no hold.
-    fn needless(
-        &self,
-        archive: &impl ArchiveReader,
-        first_reports: impl FnOnce(EpochNumber) -> Result<Option<FirstReports>, Failure>,
-    ) -> Result<Vec<Suspect>, Failure> {
-        if self.guesses.is_empty()
-            || archive.lost().is_some()
-            || !self.recall.is_whole_in(archive)?
-        {
-            return Ok(Vec::new());
-        }
+    /// Whether every proposal that the reports can come from has been read, with all of its approvals.
+    fn is_whole(&self, archive: &impl ArchiveReader) -> Result<bool, Failure> {
+        // Below level 7, a quorum's last approval may have added nothing to the ledger. So what looks like a
+        // mere restart may be a rollback that has hidden that approval.
+        Ok(self.seemed_whole
+            && !self.reports().span_generations
+            && archive.lost().is_none()
+            && self.recall.is_whole_in(archive)?)
+    }
+
+    /// No quorum approved a revocation before its key's first report, unless that report was recorded late.
+    /// An elder's may be, and so is one that was carried past the last pardon.
+    fn accuse_the_doubted(&mut self) {
         let since = self.began_under.reports_since();
-        // Below level 7, a quorum's last approval added nothing to the ledger. So what looks like a mere
-        // restart may be a rollback that has hidden that approval.
-        let Some(reports) = first_reports(since)? else { return Ok(Vec::new()) };
+        for (key, under) in std::mem::take(&mut self.doubted) {
+            let first = self.reports().first_under.get(&key).filter(|it| **it >= since);
+            if self.is_elder || first.is_none_or(|it| *it <= under) {
+                self.accuse(key, under + 1);
+            }
+        }
+    }
+
+    /// The guesses for which the rules of level 8 would have recorded no hold, if the history is whole.
+    fn needless(&self) -> Vec<Suspect> {
+        let reports = &self.reports().first_under;
         // These were carried past the last pardon, so the order of their causes is further back.
-        if reports.values().any(|under| *under < since) {
-            return Ok(Vec::new());
+        if reports.values().any(|under| *under < self.began_under.reports_since()) {
+            return Vec::new();
         }
         // An elder's reports can be recorded long after the proposals that implied them.
         let has_left_while_reported = |key: &Suspect, demoted_in: EpochNumber| {
@@ -210,7 +242,7 @@ impl HistorySearch {
             !self.accused.contains_key(key)
                 && !demoted_in.is_some_and(|number| has_left_while_reported(key, number))
         });
-        Ok(needless.map(|(key, _)| *key).collect())
+        needless.map(|(key, _)| *key).collect()
     }
 }
 
@@ -220,42 +252,69 @@ fn names_of(key: &PublicKey) -> [Suspect; 2] {
 }
 
 impl ShardState {
-    fn has_history_before_level_7(&self) -> bool {
-        self.saved.v7.ledger_length_before > 0
-    }
-
-    /// At the log's first entry of level 8.
+    /// At the log's first entry of level 8. A log that has lost data may be younger than its ledger.
     pub(in crate::state) fn plan_search(&mut self) {
-        if self.has_history_before_level_7() && !planted!("old-history-is-not-searched") {
-            let slots = 0..self.saved.committees.len() as u32;
-            let guesses = self.saved.v7.cut_short.clone();
-            self.saved.v8.unsearched = Unsearched { slots, guesses };
-            self.skip_what_needs_no_search();
+        if self.began_before_level_7() {
+            self.plan_search_with(self.saved.v7.cut_short.clone());
+        } else if self.has_ever_lost_some() {
+            self.plan_search_with(BTreeMap::new());
         }
     }
 
-    /// The live epoch of a committee that may ever have had a hold.
-    fn worth_searching(&self, slot: Slot) -> Option<&Arc<Epoch>> {
-        let live = &self.committee(slot).epochs.last()?.epoch;
-        let may_have_had_safeguards = live.number() > 1 || live.config().safeguards.is_some();
-        (may_have_had_safeguards && live.committee() != Name::fleet()).then_some(live)
+    /// The ledger says whether the search is over. A salvage begins a generation, so no guess can be dropped.
+    pub(super) fn plan_search_after_salvage(&mut self) {
+        self.saved.v8.unsearched = Unsearched::default();
+        if self.saved.has_v8_entry && !self.records_holds() {
+            self.plan_search_with(BTreeMap::new());
+        }
     }
 
-    /// A salvage must call this too, since it can take a committee from its slot.
-    pub(super) fn skip_what_needs_no_search(&mut self) {
-        let mut left = std::mem::take(&mut self.saved.v8.unsearched);
-        let is_worth_it = |slot: Slot| self.worth_searching(slot).is_some();
-        let first = left.slots.clone().find(|slot| is_worth_it(Slot(*slot)));
-        left.slots.start = first.unwrap_or(left.slots.end);
-        left.guesses.retain(|name, _| self.slot_of(*name).is_ok_and(is_worth_it));
-        self.saved.v8.unsearched = left;
+    fn plan_search_with(&mut self, mut guesses: BTreeMap<Name, BTreeSet<Suspect>>) {
+        if !planted!("old-history-is-not-searched") {
+            let worth_it = self.slots.iter().filter(|(_, slot)| self.is_worth_searching(**slot));
+            let committees = BTreeSet::from_iter(worth_it.map(|(name, _)| *name));
+            guesses.retain(|name, _| committees.contains(name));
+            self.saved.v8.unsearched = Unsearched { committees, guesses };
+        }
+    }
+
+    /// Each proposal to revoke leaves reports, except an elder's oldest. Only a revocation or a pardon ends them.
+    fn is_worth_searching(&self, slot: Slot) -> bool {
+        let live = self.live_in(slot);
+        live.may_have_had_safeguards()
+            && (self.count_reports(live.committee()) > 0
+                || self.is_elder(live.committee())
+                || live.config().pardon.is_some()
+                || live.config().has_revoked_any())
+    }
+
+    /// Whether the search may yet hold this committee. If so, its turn comes sooner.
+    pub(super) fn awaits_search(&self, slot: Slot) -> bool {
+        let committee = self.live_in(slot).committee();
+        let awaits = self.saved.v8.unsearched.committees.contains(&committee);
+        if awaits {
+            self.sightings.awaited_searches.borrow_mut().insert(committee);
+        }
+        awaits && !planted!("unsearched-committee-is-clear")
+    }
+
+    /// The way out for a committee whose history cannot be read. It must follow the settling of reports by `live`.
+    pub(super) fn end_search_if_pardoned(&mut self, live: &Epoch) {
+        let committee = live.committee();
+        if live.pardoned().is_some_and(|it| it.contains(&Suspect::LOST))
+            && self.count_reports(committee) == 0
+            && self.saved.v8.unsearched.committees.remove(&committee)
+        {
+            self.saved.v8.unsearched.guesses.remove(&committee);
+            self.say_if_every_hold_is_recorded();
+        }
     }
 
     /// Whether a search may yet drop one of level 7's holds, so that it is too early to record those.
     pub fn has_guesses_to_check(&self) -> bool {
         match self.saved.has_v8_entry {
             true => !self.saved.v8.unsearched.guesses.is_empty(),
-            false => self.has_history_before_level_7() && !self.saved.v7.cut_short.is_empty(),
+            false => self.began_before_level_7() && !self.saved.v7.cut_short.is_empty(),
         }
     }
 
@@ -271,28 +330,32 @@ impl ShardState {
         self.saved.v8.unsearched.guesses.clear();
     }
 
-    fn next_to_search(&self) -> Option<Slot> {
-        let Unsearched { slots, guesses } = &self.saved.v8.unsearched;
-        let guessed = guesses.keys().next().and_then(|name| self.slot_of(*name).ok());
-        guessed.or(slots.clone().next().map(Slot))
+    /// The committee whose turn follows that of `last`. Those that anything waits for go before all others.
+    pub fn next_to_search(&self, last: Option<Name>) -> Option<Name> {
+        let Unsearched { committees, guesses } = &self.saved.v8.unsearched;
+        let mut awaited = self.sightings.awaited_searches.borrow_mut();
+        awaited.extend(guesses.keys());
+        awaited.retain(|it| committees.contains(it));
+        let turns = if awaited.is_empty() { committees } else { &*awaited };
+        let later = last.and_then(|it| turns.range((Excluded(it), Unbounded)).next());
+        later.or(turns.first()).copied()
     }
 
     /// Whether some committee's history has yet to be searched.
     pub fn has_history_to_search(&self) -> bool {
-        self.next_to_search().is_some()
+        !self.saved.v8.unsearched.committees.is_empty()
     }
 
-    /// Begins the next search. A proposal that is not in memory now is in the archive, once that has
-    /// every checkpoint.
-    pub fn begin_search(&self) -> Option<HistorySearch> {
-        let slot = self.next_to_search()?;
-        let live = self.worth_searching(slot)?.clone();
+    /// A proposal that is not in memory now is in the archive, once that has every checkpoint.
+    pub fn begin_search(&self, committee: Name) -> Option<HistorySearch> {
+        let slot = self.slot_of(committee).ok()?;
+        let live = self.live_in(slot).clone();
         let (is_elder, cuts) = (self.is_elder(live.committee()), &self.saved.v7.abandoned.cuts);
         // No report dates an elder's oldest proposals, so any generation may have hidden a quorum there.
-        let is_whole = self.lost_through() == 0
+        let seemed_whole = self.lost_through() == 0
             && self.forgotten_before() == 0
             && !(is_elder && self.saved.generation != 0);
-        let guesses = self.saved.v8.unsearched.guesses.get(&live.committee()).filter(|_| is_whole);
+        let guesses = self.saved.v8.unsearched.guesses.get(&committee);
         let mut search = HistorySearch {
             slot,
             began_under: live,
@@ -305,6 +368,9 @@ impl ShardState {
             pardoned: BTreeMap::new(),
             accused: BTreeMap::new(),
             guesses: guesses.into_iter().flatten().map(|key| (*key, None)).collect(),
+            doubted: BTreeMap::new(),
+            reports: None,
+            seemed_whole,
             is_elder,
             finding: None,
         };
@@ -314,22 +380,26 @@ impl ShardState {
     }
 
     pub(in crate::state) fn apply_finding(&mut self, finding: Finding) {
-        let Finding { slot, epoch, mut unsettled, needless } = finding;
-        let Some(live) = self.worth_searching(slot).cloned() else { return };
+        let Finding { slot, epoch, mut unsettled, needless, was_whole } = finding;
+        let Some(live) = self.committee(slot).epochs.last().map(|it| it.epoch.clone()) else {
+            return;
+        };
         let (committee, revocations) = (live.committee(), live.revocations());
+        // The retention may have dropped a proposal while the search ran, which must then begin again.
+        if was_whole && self.forgotten_before() > 0
+            || !self.saved.v8.unsearched.committees.remove(&committee)
+        {
+            return;
+        }
         let later_pardon = live.config().pardon.as_ref().filter(|it| it.epoch > epoch);
         unsettled.retain(|key| {
             !revocations.covers(key) && !later_pardon.is_some_and(|it| it.keys.contains(key))
         });
         self.hold(slot, unsettled, Cause::Revocation);
 
-        // The retention may have dropped a proposal while the search ran.
-        let is_whole = self.forgotten_before() == 0;
-        let left = &mut self.saved.v8.unsearched;
-        let mut dropped = left.guesses.remove(&committee).unwrap_or_default();
-        dropped.retain(|key| is_whole && needless.binary_search(key).is_ok());
-        left.slots.start += u32::from(left.slots.clone().next() == Some(slot.0));
+        let mut dropped = self.saved.v8.unsearched.guesses.remove(&committee).unwrap_or_default();
+        dropped.retain(|key| needless.binary_search(key).is_ok());
         self.drop_inferred_holds(committee, &dropped);
-        self.skip_what_needs_no_search();
+        self.say_if_every_hold_is_recorded();
     }
 }
