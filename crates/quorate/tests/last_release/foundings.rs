@@ -89,10 +89,51 @@ fn where_a_founding_needs_a_stamp_an_upgraded_node_lets_no_key_leave_so() {
     assert!(said.ends_with("refused\n") && said.contains("invalid"), "{said}");
 }
 
+/// The next two tests are the executions of "A founding before `finish-upgrade`" in `docs/promises.md`.
 #[test]
-#[should_panic(expected = "open bug T1: ")]
-fn nor_does_the_last_release_pay_there() {
+fn a_founding_with_no_stamp_is_the_same_request_to_the_same_disks_whether_it_is_new_or_a_thiefs() {
+    let (first, sh) = fleet_of_the_last_release("--nodes 1 --shards 1");
+    sh(r#"for who in a b c; do "$old" key generate $who.key; done
+        "$old" committee found young a.pub b.pub c.pub --threshold 2 --out founding.json
+        "$old" sign founding.json -k a.key -k b.key -k c.key -y
+        "$old" fleet backup --out backup"#);
+    let theft = r#""$old" submit founding.json -y
+        "$old" rotation propose young --remove c --revoke c.pub --approve -k a.key -k b.key -y"#;
+    sh(r#""$old" cluster down --dir ."#);
+    let [honest, stolen] = [("honest", ""), ("stolen", theft)].map(|(dir, lost)| {
+        sh(&format!(
+            r#""$old" cluster up --dir .; "$old" fleet status --healthy --wait 5min
+            {lost}
+            "$old" cluster down --dir .; "$old" cluster restore --from backup --dir {dir}"#
+        ));
+        let cluster = LocalCluster::open(BINARY.as_ref(), &first.dir.path().join(dir)).unwrap();
+        let _stopper = Network::of(cluster, tempfile::tempdir().unwrap());
+        sh(&format!(
+            r#"export QUORATE_CLUSTER={dir}/cluster.toml QUORATE_HOME={dir}/home
+            {{ "$old" cluster up --dir {dir}; "$old" fleet close-proving -k fleet/operator.key -y --timeout 60s
+              "$new" cluster down --dir {dir}; "$new" cluster up --dir {dir}; "$new" fleet status --healthy --wait 5min
+            }} >&2
+            find backup -type f | sort | xargs cksum; cksum founding.json
+            "$old" submit founding.json -y 2>&1 | grep -o 'must name one generation'"#
+        ))
+    });
+    assert_eq!(honest, stolen);
+}
+
+#[test]
+fn the_last_release_alone_treats_a_stamped_committee_as_one_of_its_own_that_has_revoked_a_key() {
+    let by_the_last_release = FOUND
+        .replace(r#""$new" committee found"#, r#""$old" committee found"#)
+        .replace("for who in a b c", "for who in a b c stranger")
+        .replace("--pardon lost", "--revoke stranger.pub");
+    let pay_anew = r#"{ "$new" cluster down --dir $dir; "$new" cluster up --dir $dir; } >&2
+        code=0; "$new" decision wait young $id >&2 || code=$?; echo $code"#;
+    let story = |found: &str| [found, GO_BACK, REMOVE, THAW_AND_PAY, pay_anew].join("\n");
     let (_networks, sh) = restored_fleet();
-    let said = sh(&[FOUND, GO_BACK, REMOVE, THAW_AND_PAY].join("\n"));
-    assert_eq!(said.lines().last(), Some("11"), "open bug T1: {said}");
+    let stamped = sh(&story(FOUND));
+    let (_network, sh) = fleet_of_the_last_release("--nodes 1 --shards 1");
+    let its_own = sh(&format!("dir=.\n{}", story(&by_the_last_release)));
+    for said in [stamped, its_own] {
+        assert!(said.ends_with("\n0\n11\n"), "its payer pays, and this release's holds: {said}");
+    }
 }
