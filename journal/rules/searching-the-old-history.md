@@ -70,7 +70,7 @@ The two rows of the promises chose opposite sides of one doubt. Both now hold. I
 - Nor does an epoch before the key's first report. Otherwise a member who was once a quorum alone could hold the committee by one report, which was the first form of M96.
 - Nothing is guessed where the history is whole.
 
-The reporters come from the ledger, since the shard forgets a report when its reporter is revoked. A log that was salvaged at level 7 is searched too. The first design missed that: such a log has no entry from before level 7, though its ledger may have.
+The reporters come from the ledger, since the shard forgets a report when its reporter is revoked. A log that was salvaged at level 7 is searched too. The first design missed that: such a log has no entry from before level 7, though its ledger may have. There, only a key that was first reported before the loss is doubted.
 
 The price is a needless hold, which costs one pardon, or the committee if it has since lost its quorum. It can also fall on reports of level 7, since no report shows its level. And below level 7 a proposal's newcomers counted among its four reporters, so one member with three invented keys looks like a quorum whose first approvers were newcomers. Level 7's own guess has that fault too. Both reviews name the committees beforehand.
 

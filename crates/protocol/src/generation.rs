@@ -48,6 +48,13 @@ pub enum GenerationCause {
     Restore = 8,
 }
 
+impl GenerationCause {
+    /// Whether the shard is known to have lost data.
+    pub fn is_loss(self) -> bool {
+        matches!(self, Self::Salvage | Self::Rebuild | Self::Wipe | Self::Restore)
+    }
+}
+
 /// What a generation's id is the hash of. This is its stored layout too.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -98,10 +98,9 @@ fn founding(host: &Host, view: &View, committee: Name, shard: ShardId) -> Result
 /// leaves in a freeze. A leader of 0.9.0 allows such a rotation. So while the fleet can have such a leader, a
 /// founding gets a stamp only on a shard that has lost data, which takes no founding without one.
 fn needs_a_stamp(host: &Host, view: &View) -> bool {
-    use GenerationCause::{Rebuild, Restore, Salvage, Wipe};
     host.level >= since::STAMPED_FOUNDINGS
         || host.settings.stand_ins.earlier.is_some()
-        || view.births().iter().any(|it| matches!(it.cause, Salvage | Rebuild | Wipe | Restore))
+        || view.births().iter().any(|it| it.cause.is_loss())
 }
 
 /// What holds a committee's approvals, as far as the ledger can tell.

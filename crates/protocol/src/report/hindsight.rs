@@ -21,6 +21,8 @@ pub struct PastReports {
     pub first_under: BTreeMap<Suspect, EpochNumber>,
     /// Whether the shard has begun a generation since one of the reports.
     pub span_generations: bool,
+    /// The keys that were first reported after the shard's last loss of data.
+    pub since_the_last_loss: BTreeSet<Suspect>,
 }
 
 impl ReportedKey {

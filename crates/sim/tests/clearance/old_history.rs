@@ -106,6 +106,20 @@ fn it_is_held_too_if_the_shard_has_lost_its_disks_at_level_6_or_7() {
 }
 
 #[test]
+fn but_not_for_lone_proposers_whom_level_7_has_seen_since_its_loss() {
+    let mut story = Story::locked(7);
+    story.after_a_salvage();
+    for who in [1, 2] {
+        let lone = story.own_revocation_by(who);
+        story.script.insist(0, lone).unwrap();
+    }
+    let last = story.prepare_edit(0, |it| it.safeguards = None);
+    story.after_waiting_out(last);
+    story.upgrade();
+    assert_eq!(story.script.view(0).revocation, None);
+}
+
+#[test]
 fn but_not_for_a_reporter_who_was_a_quorum_only_before_the_report() {
     let mut story =
         Story::of(Scenario { first_level: LEVEL_OF_OLD_DATA, ..Scenario::calm(9, 3, 1) });

@@ -124,6 +124,7 @@ impl Chain {
         for (key, (first, reporters)) in found {
             let link = self.newest.map(|it| it.within(&self.stored, self.shard, first));
             past.first_under.insert(key, link.transpose()?.flatten().map_or(0, |it| it.number));
+            past.since_the_last_loss.extend((first > self.last_loss).then_some(key));
             let implied_by = reporters.into_iter().collect();
             past.keys.push(ReportedKey { implied_by, ..ReportedKey::by_nobody(key) });
         }

@@ -121,6 +121,7 @@ impl<'a> View<'a> {
 
     /// One committee's chain, for another thread to read. This reads nothing itself.
     pub fn chain(&self, committee: &Name) -> Chain {
+        let losses = self.directory.births(self.entries()).filter(|(_, it)| it.cause.is_loss());
         Chain {
             stored: self.store.snapshot(self.shard.into()),
             shard: self.shard,
@@ -128,6 +129,7 @@ impl<'a> View<'a> {
             newest: self.directory.newest(committee),
             newest_report: self.directory.reports.newest(committee),
             last_generation: self.directory.last_generation(self.entries()).unwrap_or(0),
+            last_loss: losses.last().map_or(0, |(index, _)| index),
         }
     }
 
@@ -192,6 +194,8 @@ pub struct Chain {
     pub(super) newest_report: u64,
     /// The index of the record that began the shard's generation.
     pub(super) last_generation: u64,
+    /// The same of the last generation that began with a loss of data.
+    pub(super) last_loss: u64,
 }
 
 impl Chain {

@@ -80,6 +80,8 @@ pub struct HistorySearch {
     reports: Option<PastReports>,
     /// Whether the retention and the losses had left all of the history, as far as memory could tell.
     seemed_whole: bool,
+    /// The log began at level 7 or later, so it has seen each quorum since its last loss.
+    is_young: bool,
     is_elder: bool,
     finding: Option<Finding>,
 }
@@ -220,7 +222,8 @@ impl HistorySearch {
         let since = self.began_under.reports_since();
         for (key, under) in std::mem::take(&mut self.doubted) {
             let first = self.reports().first_under.get(&key).filter(|it| **it >= since);
-            if self.is_elder || first.is_none_or(|it| *it <= under) {
+            let is_known = self.is_young && self.reports().since_the_last_loss.contains(&key);
+            if self.is_elder || first.is_none_or(|it| *it <= under && !is_known) {
                 self.accuse(key, under + 1);
             }
         }
@@ -279,13 +282,15 @@ impl ShardState {
     }
 
     /// Each proposal to revoke leaves reports, except an elder's oldest. Only a revocation or a pardon ends them.
+    /// A younger log has no old proposals, so only the reports that stand matter there.
     fn is_worth_searching(&self, slot: Slot) -> bool {
         let live = self.live_in(slot);
+        let may_have_ended_reports =
+            live.config().pardon.is_some() || live.config().has_revoked_any();
         live.may_have_had_safeguards()
             && (self.count_reports(live.committee()) > 0
                 || self.is_elder(live.committee())
-                || live.config().pardon.is_some()
-                || live.config().has_revoked_any())
+                || self.began_before_level_7() && may_have_ended_reports)
     }
 
     /// Whether the search may yet hold this committee. If so, its turn comes sooner.
@@ -371,6 +376,7 @@ impl ShardState {
             doubted: BTreeMap::new(),
             reports: None,
             seemed_whole,
+            is_young: !self.began_before_level_7(),
             is_elder,
             finding: None,
         };
