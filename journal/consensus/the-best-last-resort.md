@@ -40,6 +40,8 @@ Now the salvage of such a log waits for its history. Until the adoption, every n
 One of 60 fresh seeds then let an abandoned approval stand. A voter had become sure before the winner died, so it no longer counted as a last resort. It won an election by all, and dropped the winner's uncommitted first entry.
 So a winner now goes by the mark on its disk, which stays until that entry is committed.
 
+Two of 40 more seeds failed after 120 had passed. A voter knew that it was copying an abandoned log only from the winner's poll, and a restart made it forget. So each append now says it, until the winner's first entry is stable.
+
 ## What each rule gains
 
 | With this taken out | Seeds of its test that fail |

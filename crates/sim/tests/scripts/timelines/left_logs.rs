@@ -173,6 +173,12 @@ fn its_successor_says_again_that_the_log_was_given_up() {
     kill_the_winner(106);
 }
 
+/// The winner's entries reach a voter that has restarted since the poll.
+#[test]
+fn a_restarted_voter_learns_that_it_copies_an_abandoned_log() {
+    [425, 430].into_iter().for_each(kill_the_winner);
+}
+
 #[test]
 fn an_outsider_leaves_a_shard_with_live_logs_alone() {
     play_each("0..6", |seed| {
