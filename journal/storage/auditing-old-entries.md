@@ -61,10 +61,10 @@ But a signature proves itself. So the reader now verifies each one that it takes
 
 ## What is left
 
-These now concern only a node that applies the entry, as when it starts from an old checkpoint or computes an archive that no replica has.
+These are limits of the audit alone. A node that applies such an entry, or takes a time from it, now [compares it with the other replicas'](comparing-old-entries.md) first.
 
 - An entry is believed from a start until the scan has ended, also if an earlier start had found it. To close that window for a known entry, store the withheld ranges. They must not cover entries after the checkpoint, or the replica could not start and so could never clear them.
 - If no replica has the true entry any more, and an election that no checkpoint lists follows the foreign one, nothing contradicts it. If its run also begins with a break, the audit blames the sound run before it. Both need the loss of every good copy, which is outside promise D.
 - A foreign entry that has the term of the true entries after it is missed. A cure would compare a hash of each whole run with the peers, which takes a new message at level 8.
 - Where no checkpoint lists its term, the whole run is withheld, though only its end may be foreign.
-- No test has a follower apply a foreign entry, and no real process has met one.
+- No real process has met a foreign entry.

@@ -2,7 +2,7 @@
 //!
 //! Entries that have left the node are read from the shelf, on that one's lane.
 
-use super::replica;
+use super::{Copies, replica};
 use crate::host::Host;
 use crate::shard::{Group, Replay, Shards};
 use crate::stop::unless_damaged;
@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 /// What one step reads and applies.
 const STEP_BYTES: usize = 256 << 10;
-/// How soon a step that met damage is tried again.
+/// How soon a step that met damage or an unconfirmed entry is tried again.
 const RETRY_MS: u64 = 50;
 /// The same if the shelf has failed it.
 const SHELF_RETRY_MS: u64 = 1000;
@@ -38,7 +38,8 @@ struct Running {
 
 /// Where a step finds its entries.
 enum Source {
-    Log(Box<Snapshot>),
+    Log(Box<Snapshot>, Option<Copies>),
+    /// Most replicas have compared a pack with their own entries.
     Shelf(Arc<Shelf>, Arc<List>),
 }
 
@@ -47,7 +48,9 @@ impl Source {
     fn begin_read(host: &mut Host, shards: &Shards, group: Group, index: Index) -> Option<Self> {
         if index >= host.disk.store.first_index(group.id()) {
             let may_read = host.disk.slack.begin_read();
-            return may_read.then(|| Self::Log(host.disk.store.snapshot(group.id()).into()));
+            return may_read.then(|| {
+                Self::Log(host.disk.store.snapshot(group.id()).into(), host.copies().cloned())
+            });
         }
         let (shelf, list) = packs_with(host, shards, group, index)?;
         Some(Self::Shelf(shelf.clone(), list.clone()))
@@ -80,7 +83,7 @@ pub(crate) struct ReplayStep {
 impl ReplayStep {
     pub fn lane(&self) -> Lane {
         match self.source {
-            Source::Log(_) => Lane::Reader,
+            Source::Log(..) => Lane::Reader,
             Source::Shelf(..) => Lane::ShelfRead,
         }
     }
@@ -92,7 +95,7 @@ impl ReplayStep {
     fn read(&mut self) -> Result<Vec<Bytes>, Stop> {
         let from = self.replay.next_index();
         Ok(match &self.source {
-            Source::Log(log) => log.read(from, STEP_BYTES)?,
+            Source::Log(log, _) => log.read(from, STEP_BYTES)?,
             Source::Shelf(shelf, list) => shelf
                 .entries(self.group.shard, list, from, STEP_BYTES)
                 .map_err(|why| self.shelf_failure = Some(why))
@@ -108,7 +111,11 @@ impl ReplayStep {
                 records.push(key, record);
             }
         };
-        self.replay.advance(entries, last, keep).map(|state| {
+        let confirmed = |entry: &_| match &self.source {
+            Source::Log(_, Some(copies)) => copies.confirm(self.group, entry),
+            _ => true,
+        };
+        self.replay.advance(entries, confirmed, last, keep).map(|state| {
             let is_over = state.is_some();
             match want {
                 Want::Records(lost) => (Some(lost.supply(records, is_over)), is_over),
@@ -162,7 +169,7 @@ impl Replays {
     pub fn finish(&mut self, host: &mut Host, step: ReplayStep) -> Result<(), Stop> {
         let ReplayStep { group, want, replay, source, shelf_failure, made } = step;
         match source {
-            Source::Log(_) => host.disk.slack.finish_read(STEP_BYTES),
+            Source::Log(..) => host.disk.slack.finish_read(STEP_BYTES),
             Source::Shelf(..) => host.disk.slack.count_copied(STEP_BYTES),
         }
         shelf_failure.iter().for_each(|why| host.shelf.note_failure(host.now.monotonic_ms, why));
@@ -170,14 +177,15 @@ impl Replays {
         let Some(running) = self.0.get_mut(&group).filter(|it| it.replay.is_none()) else {
             return Ok(());
         };
+        let has_moved = running.next_index < replay.next_index();
         (running.next_index, running.replay) = (replay.next_index(), Some(replay));
         let made = unless_damaged(made)?;
         running.awaits_shelf = shelf_failure.is_some();
         running.retry_at = host.clock()
             + match made {
                 _ if running.awaits_shelf => SHELF_RETRY_MS,
-                None => RETRY_MS,
-                Some(_) => 0,
+                Some(_) if has_moved => 0,
+                _ => RETRY_MS,
             };
         let (supply, is_over) = made.unwrap_or_default();
         if let Some(supply) = supply {

@@ -3,6 +3,7 @@
 use super::Group;
 use crate::disk::{Job, LogDisk};
 use crate::host::Host;
+use crate::repair::Copies;
 use crate::stop::unless_damaged;
 use crate::{Stop, format};
 use quorate_consensus::{Base, Entry, History, Index};
@@ -191,6 +192,7 @@ pub(super) struct Stored<'a> {
     pub disk: &'a LogDisk,
     pub group: Group,
     pub ahead: &'a ReadAhead,
+    pub copies: Option<&'a Copies>,
 }
 
 impl History for Stored<'_> {
@@ -235,6 +237,10 @@ impl History for Stored<'_> {
             wanted.push(Wanted::Entries(next..=last));
         }
         if taken.is_empty() { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(taken) }
+    }
+
+    fn confirms(&self, entry: &Entry) -> bool {
+        self.copies.is_none_or(|it| it.confirm(self.group, entry))
     }
 
     fn checkpoint(&self) -> io::Result<Option<Base>> {

@@ -46,7 +46,12 @@ impl Inheritance {
                 return Ok(None);
             }
             let (entries, mut first) = (log.read(replay.next_index(), STEP_BYTES)?, None);
-            replay.advance(&entries, Index::MAX, |_, key, _| _ = first.get_or_insert(*key))?;
+            replay.advance(
+                &entries,
+                |_| true,
+                Index::MAX,
+                |_, key, _| _ = first.get_or_insert(*key),
+            )?;
             // Only later releases count entries.
             if first.is_some() || replay.state().progress().index > 0 {
                 *search = Search::Over(first);

@@ -4,7 +4,7 @@ use super::{Group, archive};
 use crate::host::Host;
 use crate::{Stop, format};
 use bytes::Bytes;
-use quorate_consensus::Index;
+use quorate_consensus::{Entry, Index};
 use quorate_shard::state::ShardState;
 use quorate_store::Key;
 
@@ -32,17 +32,21 @@ impl Replay {
         self.state.next_index()
     }
 
-    /// Applies the next entries, and hands each record that they archive to `archive`, with its entry's index.
+    /// Applies as many of the next entries as it may, given that old ones must be `confirmed`.
+    ///
+    /// It hands each record that they archive to `archive`, with its entry's index.
     /// On reaching the checkpoint at `last` it returns that.
     pub fn advance(
         &mut self,
         records: &[Bytes],
+        confirmed: impl Fn(&Entry) -> bool,
         last: Index,
         mut archive: impl FnMut(Index, &Key, &[u8]),
     ) -> Result<Option<Bytes>, Stop> {
-        for record in records {
-            let (entry, _) = format::decode(record)?;
-            if let Some(checkpoint) = self.state.apply(&entry)? {
+        let entries = records.iter().map(|record| Ok(format::decode(record)?.0));
+        let entries = entries.collect::<Result<Vec<Entry>, Stop>>()?;
+        for entry in &entries[..self.state().count_confirmed(&entries, confirmed)] {
+            if let Some(checkpoint) = self.state.apply(entry)? {
                 let (bytes, _) = checkpoint.encode(|slot, id, record| {
                     archive(entry.index, &archive::key(slot, id), record)
                 });

@@ -100,7 +100,8 @@ impl Read {
 }
 
 impl ReadDone {
-    /// Notes that the lookup lacked an entry that is on the shelf. If it has no answer, a leader then asks for that.
+    /// Notes that the lookup met an entry that is on the shelf, or is yet to be compared. If it has no answer,
+    /// a leader then asks for that.
     pub fn note_miss(&mut self, index: Index) {
         let is_busy = |it: &mut Gated| matches!(it.answer, Err(Failure::Unknown(Unknown::Busy)));
         self.awaits = self.gated.take_if(is_busy).map(|_| index);

@@ -221,6 +221,10 @@ impl<A: ArchiveReader> ArchiveReader for Visible<'_, A> {
         self.0.has_foreign_entry(index)
     }
 
+    fn confirm_batch(&self, index: LogIndex, hash: u64) -> Result<(), Failure> {
+        self.0.confirm_batch(index, hash)
+    }
+
     fn lacks_outcome(&self, number: OutcomeNumber) -> Failure {
         self.0.lacks_outcome(number)
     }

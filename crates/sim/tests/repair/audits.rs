@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 impl Fleet {
     /// Stopped nodes of release 0.8.0, which have vetted their segments.
-    fn of_level_6(later_elections: usize) -> Self {
+    pub(super) fn of_level_6(later_elections: usize) -> Self {
         Self::seeded_at_level_6(later_elections, 1)
     }
 
@@ -17,12 +17,12 @@ impl Fleet {
         Self::of(Aged::of(scenario, seed), later_elections)
     }
 
-    fn migrate(&mut self) {
+    pub(super) fn migrate(&mut self) {
         self.aged.script.world.migrate();
         self.aged.wait_for_the_scrubber();
     }
 
-    fn refill(&mut self, node: NodeId) {
+    pub(super) fn refill(&mut self, node: NodeId) {
         self.aged.script.world.kill(node);
         self.aged.disk(node).wipe();
         self.aged.script.start(&[node]);

@@ -2,6 +2,8 @@
 
 #[path = "audits.rs"]
 mod audits;
+#[path = "comparisons.rs"]
+mod comparisons;
 
 use crate::script::Script;
 use crate::{ALL, Aged, open_copy};
@@ -81,7 +83,7 @@ impl Fleet {
         &mut self,
         node: NodeId,
         indexes: RangeInclusive<u64>,
-        how: fn(&[u8]) -> Bytes,
+        how: impl Fn(&[u8]) -> Bytes,
     ) -> Vec<u8> {
         let before = open_copy(&self.aged.disk(node), "log");
         self.move_out(node);

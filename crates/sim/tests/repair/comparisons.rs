@@ -1,0 +1,209 @@
+//! B23: nothing is made of an old entry that another replica contradicts, whatever the audit has seen.
+//!
+//! Each foreign entry here has the true term, and lies in the middle of its run. So the audit misses it.
+
+use super::Fleet;
+use crate::script::Script;
+use crate::{ALL, Aged, open_copy};
+use bytes::Bytes;
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Failure, Id, NodeId, Reply, Request};
+use quorate_sim::{LEVEL_OF_OLD_DATA, Scenario};
+use quorate_store::Disk;
+
+/// Whichever node leads, it is in one of these.
+const PAIRS: [[NodeId; 2]; 3] = [[0, 1], [2, 3], [4, 0]];
+
+/// As a leader that never got the vote would have logged there. An entry begins with a version, and with
+/// its index and term as varints.
+fn without_the_vote(entry: &[u8]) -> Bytes {
+    const MARKER: u8 = 3;
+    let term_ends = (1..entry.len()).filter(|at| entry[*at] < 128).nth(1).unwrap();
+    [&entry[..=term_ends], &[MARKER]].concat().into()
+}
+
+/// Adds 128 ms to the batch's first date, which is a varint of six bytes.
+fn at_a_later_time(entry: &[u8]) -> Bytes {
+    let upper_half = [21, 28, 35].map(|shift| (1_800_000_000_000_u64 >> shift) as u8 & 127);
+    let is_date = |it: &[u8]| (0..3).all(|nth| it[3 + nth] & 127 == upper_half[nth]);
+    let mut entry = entry.to_vec();
+    let date = entry.windows(6).position(is_date).unwrap();
+    entry[date + 1] += 1;
+    entry.into()
+}
+
+/// A fleet of level 6, and the decision whose only vote is in the entry `voted_at`.
+struct Voted {
+    fleet: Fleet,
+    id: Id,
+    voted_at: u64,
+}
+
+impl Voted {
+    fn new(has_checkpoints: bool) -> Self {
+        let mut scenario = Scenario { first_level: LEVEL_OF_OLD_DATA, ..Scenario::calm(5, 5, 1) };
+        if !has_checkpoints {
+            (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (1 << 40, 1 << 40);
+        }
+        let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
+        aged.decide();
+        let fleet = Fleet::of(aged, 0);
+        let mut this = Self { id: fleet.aged.approved[0], fleet, voted_at: 0 };
+        this.fleet.aged.script.start(&ALL);
+        let signature = this.insist().approvals[0].signature.clone();
+        this.fleet.aged.script.cut_power(&ALL);
+        let store = open_copy(&this.fleet.aged.disk(0), "log");
+        let has_vote =
+            |at: &u64| store.entry(0, *at).unwrap().windows(64).any(|it| it == signature.bare());
+        let voted_at = (1..this.fleet.index).find(has_vote).unwrap();
+        assert_eq!(store.checkpoint_index(0) > Some(voted_at), has_checkpoints);
+        Self { voted_at, ..this }
+    }
+
+    fn spoil(&mut self, nodes: &[NodeId], how: fn(&[u8]) -> Bytes) {
+        nodes
+            .iter()
+            .for_each(|node| drop(self.fleet.alter(*node, self.voted_at..=self.voted_at, how)));
+    }
+
+    fn request(&self) -> Request {
+        let committee = self.fleet.aged.script.name;
+        Request::Certificate { committee, id: self.id, generation_id: None, times: true }
+    }
+
+    fn insist(&mut self) -> Certificate {
+        match self.fleet.aged.script.insist(0, self.request()) {
+            Ok(Reply::Certificate(it)) => *it,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// The certificate's outcome and times, as the unspoilt fleet gives them.
+    fn truth(has_checkpoints: bool) -> (Outcome, Vec<u64>) {
+        let mut sound = Self::new(has_checkpoints);
+        sound.fleet.migrate();
+        let Certificate { outcome, voted_ms, .. } = sound.insist();
+        assert_eq!((outcome, voted_ms.len()), (Outcome::Approved, 1));
+        (outcome, voted_ms)
+    }
+
+    /// No node gives another answer, neither at first nor while the spoilt nodes are refilled in turn.
+    fn assert_only(&mut self, truth: &(Outcome, Vec<u64>), spoilt: &[NodeId]) {
+        for (node, _) in ALL.into_iter().cycle().zip(0..20) {
+            match self.fleet.aged.script.world.call(node, self.request()) {
+                Ok(Reply::Certificate(it)) => assert_eq!(&(it.outcome, it.voted_ms), truth),
+                other => assert!(matches!(other, Err(Failure::Unknown(_))), "{other:?}"),
+            }
+        }
+        // A refill may copy the foreign entry from a node that still has it.
+        spoilt.iter().for_each(|node| self.fleet.aged.script.world.kill(*node));
+        spoilt.iter().for_each(|node| self.fleet.aged.disk(*node).wipe());
+        self.fleet.aged.script.start(spoilt);
+        self.fleet.aged.wait_for_the_scrubber();
+        let Certificate { outcome, voted_ms, .. } = self.insist();
+        assert_eq!(&(outcome, voted_ms), truth);
+        assert_eq!(self.fleet.aged.damaged(), [0; 5]);
+    }
+}
+
+#[test]
+fn a_node_that_starts_from_an_old_checkpoint_does_not_apply_a_foreign_entry() {
+    let truth = Voted::truth(false);
+    for spoilt in PAIRS {
+        let mut voted = Voted::new(false);
+        voted.spoil(&spoilt, without_the_vote);
+        voted.fleet.aged.script.world.migrate();
+        voted.assert_only(&truth, &spoilt);
+    }
+}
+
+#[test]
+fn no_lost_archive_or_checkpoint_is_computed_from_a_foreign_entry() {
+    let truth = Voted::truth(true);
+    for (spoilt, lost) in PAIRS.into_iter().flat_map(|it| [(it, ".archive"), (it, ".checkpoint")]) {
+        let mut voted = Voted::new(true);
+        voted.spoil(&spoilt, without_the_vote);
+        for node in ALL {
+            let (files, disk) =
+                (voted.fleet.aged.files(node, "log", lost), voted.fleet.aged.disk(node));
+            files.iter().for_each(|(path, _)| disk.remove(path).unwrap());
+            disk.sync_dir("log").unwrap();
+        }
+        voted.fleet.migrate();
+        assert!(voted.fleet.aged.damaged().iter().all(|it| *it > 0), "{lost} was computed");
+        voted.assert_only(&truth, &spoilt);
+    }
+}
+
+#[test]
+fn no_certificate_has_the_time_of_a_foreign_entry() {
+    let truth = Voted::truth(true);
+    for spoilt in PAIRS {
+        let mut voted = Voted::new(true);
+        voted.spoil(&spoilt, at_a_later_time);
+        voted.fleet.migrate();
+        voted.assert_only(&truth, &spoilt);
+    }
+}
+
+#[test]
+fn a_minority_is_heard_against_most_replicas() {
+    for spoilt in [[0, 1, 2], [2, 3, 4]] {
+        let mut voted = Voted::new(false);
+        voted.spoil(&spoilt, without_the_vote);
+        voted.fleet.migrate();
+        let answer = voted.fleet.aged.script.world.call(0, voted.request());
+        assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
+    }
+}
+
+/// Each must apply its whole log at each start, and has nobody to compare it with but those that run.
+#[test]
+fn a_sound_old_log_is_applied_on_one_node_and_beside_a_dead_one() {
+    for (nodes, dead) in [(1, &[][..]), (5, &[1])] {
+        let mut scenario =
+            Scenario { first_level: LEVEL_OF_OLD_DATA, ..Scenario::calm(nodes, nodes, 1) };
+        (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (1 << 40, 1 << 40);
+        let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
+        (0..300).for_each(|_| aged.decide());
+        aged.script.world.migrate();
+        aged.wait_for_the_scrubber();
+        let running = Vec::from_iter((0..nodes).filter(|it| !dead.contains(it)));
+        dead.iter().for_each(|node| aged.script.world.kill(*node));
+        for &node in &running {
+            aged.script.world.kill(node);
+            aged.script.start(&[node]);
+            aged.script.world.sleep(10_000);
+            assert_eq!(aged.script.world.metrics(node).unwrap().unready, None);
+        }
+        for id in aged.approved.clone() {
+            let committee = aged.script.name;
+            let request = Request::Certificate { committee, id, generation_id: None, times: true };
+            let reply = aged.script.insist(running[0], request);
+            assert!(matches!(reply, Ok(Reply::Certificate(_))), "{nodes}: {reply:?}");
+        }
+    }
+}
+
+/// Past the bounds. In one execution the three nodes that run have the foreign entry, and the two with the
+/// true one are down. In the other those same bytes are the true entry, which all five have.
+#[test]
+fn an_entry_that_no_running_replica_contradicts_is_believed_since_it_may_be_the_true_one() {
+    let (_, true_times) = Voted::truth(true);
+    let [foreign, sound] = [&ALL[..3], &ALL].map(|have_it| {
+        let mut voted = Voted::new(true);
+        voted.spoil(have_it, at_a_later_time);
+        let files = Vec::from_iter((0..3).map(|node| voted.fleet.aged.disk(node)).map(|disk| {
+            let store = open_copy(&disk, "log");
+            let entries =
+                Vec::from_iter((1..=store.last_index(0)).map(|it| store.entry(0, it).unwrap()));
+            (entries, store.recover(0).unwrap().checkpoint.unwrap().bytes)
+        }));
+        voted.fleet.migrate();
+        [3, 4].into_iter().for_each(|node| voted.fleet.aged.script.world.kill(node));
+        (files, voted.insist().voted_ms)
+    });
+    assert!(foreign == sound);
+    assert_ne!(foreign.1, true_times);
+}
