@@ -26,10 +26,22 @@ The node that answers the read before a founding decides this from its ledger. I
 
 ## What is left
 
-On a shard that has lost data, a committee that is founded at level 7 still has a stamp. If a leader of 0.9.0 then lets a key leave in a freeze, a payer of 0.9.0 pays what that key signed. It is in the known issues.
+On a shard that has lost data, a committee that is founded at level 7 still has a stamp. If a leader of 0.9.0 then lets a key leave in a freeze, a payer of 0.9.0 pays what that key signed. Only programs of 0.9.0 act there, and they do the same in a committee of their own that has revoked a key.
+
+We looked again for a design that needs no such stamp. On that shard a new founding with no stamp and a thief's copy of a lost one are the same request to the same disks, so both are taken or neither is. Foundings must go on, so a new one must carry something that no old one has. That must be in the genesis, since a thief with the founders' keys can sign anything else again. And 0.9.0 must read that genesis:
+
+| Place in epoch 1 | Why not |
+|---|---|
+| `parent`, `genesis`, `pardon` or `reported` | 0.9.0 refuses an epoch 1 that has any of them |
+| A named rule | An epoch has either rules or a threshold, so it would change who approves |
+| One more member or guardian | It must have a power, and must sign the founding, so somebody has its key |
+| A member's name, or the longest life | Rules and people use the first, and the second has too few bits |
+| `revoked` | It is the stamp |
+
+This table comes from reading the source of 0.9.0.
 
 ## The evidence
 
-[`foundings.rs`](../../crates/quorate/tests/last_release/foundings.rs) runs the real 0.9.0. This release founds a committee, the fleet goes back, and 0.9.0 removes a key in a freeze. Its payer exits with 11. On a restored fleet the upgraded node refuses that removal, and the same story with a leader of 0.9.0 is expected to fail.
+[`foundings.rs`](../../crates/quorate/tests/last_release/foundings.rs) runs the real 0.9.0. This release founds a committee, the fleet goes back, and 0.9.0 removes a key in a freeze. Its payer exits with 11. On a restored fleet the upgraded node refuses that removal, and with a leader of 0.9.0 that release's payer pays, as it does in its own committee after a revocation. This release's payer holds in both. Another test restores one backup twice, with and without a lost founding, and sends the same file to both fleets.
 
 The simulator's founders had sent nothing when they were given no generation, so 52 of its 325 seeds failed at first. They now found without a stamp, and draft again when that is refused. The checker is not shown that one refusal, but every committee must still come to life.
