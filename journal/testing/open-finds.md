@@ -47,7 +47,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - The reply to a vote has only the service's clearance, so it names no single cause, and does not know who left in a freeze under 0.9.0.
 - Only an executor can release an approval whose key left in a freeze. A later pardon of that key could end the hold, but every payer and verifier would have to agree.
 - With its shard down, a committee reads `unknown` after a pardon of over 64 held keys, until its next pardon.
-- The [search of the old history](../rules/searching-the-old-history.md) has run only in the simulator and on the small fixtures, and has not been timed.
+- The [search of the old history](../rules/searching-the-old-history.md) has run only in the simulator and on small fleets, and has not been timed. The checker does not know that a committee reads `frozen` until its search is over. So a seed with a loss at level 7, a standing report and a read just after the upgrade may be faulted for that. None of the fixed seeds is.
 
 ## Known only from reading
 
