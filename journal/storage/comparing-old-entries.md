@@ -27,6 +27,7 @@ All but the chosen one were weighed by reading.
 - **A follower counts only lenders that share that position,** and needs a quorum of them. It may have been sent a foreign run, and then nobody would share it, and nobody would object. A leader or a closed replica counts every answer, since after a loss it may have the only log.
 - **The node keeps what the others have, and not a verdict.** Each reader compares the bytes in its own hand. So no repair or refill has anything to invalidate, and the core's thread reads nothing but one entry for an error in the log.
 - **A silent replica is awaited for a second, once.** After that it is asked and not awaited until it answers. Waiting for all would let one dead node stop a migration.
+- **A leader has old entries confirmed before it packs them,** since only a majority reads a pack back, and the true copy then goes. We first left this out. The pack's own job could not do it, since a pack needs hundreds of answers. So a cursor runs ahead of the packs, by up to 256 entries in two ticks. Nothing that comes from the shelf is compared again.
 - **A request waits as it does for the shelf,** and starts again. A `busy` would cost a client's back-off for each 256 entries.
 
 Another model attacked this on paper. It asked that closed replicas lend, that a replica which lacks the entry is no dissenter, and that a fleet of one goes on. It accepted that one spoilt node holds up the sound ones, since only old entries are concerned, and the log names the way out.
@@ -38,7 +39,6 @@ A log that began at level 7 pays a look at the first byte of each batch. For the
 ## What is left
 
 - An entry that no running replica contradicts is believed. That is [past the bounds](../../docs/promises.md#others), and a test runs both executions. So is a state that an earlier release had already built from a foreign entry on most replicas.
-- A pack is compared by a majority when it is made, and not again. A foreign entry that most replicas have, and that the audit misses, can so reach the shelf although a minority has the true one.
 - The restore of a backup applies the entries after its checkpoint with nobody to ask. The search for release 0.1.0's first record does not ask either, and decides only between `past_retention` and `no_such_item`.
 - A difference shows only in the node's log, and as `busy`. The status does not name it.
 - The simulator's random seeds plant no foreign entry, and no real process has met one.

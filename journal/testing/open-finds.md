@@ -8,7 +8,6 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 | Bug | What could be tried |
 |---|---|
-| B23 | [Have every replica compare a pack of old entries](../storage/comparing-old-entries.md#what-is-left) |
 | [Recorded holds](../rules/recorded-holds.md#what-is-left) | Two needless holds are known only from reading: one for a key that is seated again under a full list of revoked keys, and one for a removal whose link the witnesses never got |
 | H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
 | M60, M63, M86, M103, M107 | Each file names a cure or a reason |

@@ -14,7 +14,6 @@ Losses and wrong answers come before any work on speed.
 | V31 | [Mended](../consensus/storing-the-passage.md), but for an original that stopped within a minute of its first decision | The cure adds a second wave to each rotation, from 21 to 44 ms in the simulator. Design the seal of storms together with that entry's cheaper form, since a mark that needs no sync would reopen V31 |
 | M96, and M13 at level 7 | [A second reader](what-gave-way-in-0100.md#a-later-reading) refused the arguments that no fix exists | Give each two executions with equal ledgers, or a cure |
 | T14 under a time lock | The stolen key's approval counts at once while the revocation waits. Nothing is paid wrongly | Write the failing test, and defer for a waiting revocation too |
-| B23 | A foreign entry that most replicas have can still move to the shelf | [The entry](../storage/comparing-old-entries.md#what-is-left) has the rest |
 | C7 | [A killed keeper is mended](../clients/when-a-keeper-is-killed.md). A child still escapes if the executor is killed too, and it has closed its files | Give each payer a namespace of process ids, where one is allowed |
 | V10 | [No client's veto needs the chain](../clients/bugs/v10-a-veto-waited-for-a-chain.md). Other reads of a new client still wait | Trace why a line for chains alone lost reads |
 | T1, stamps at level 7 | It remains on a shard that has lost data and has a leader of 0.9.0 | It is kept, since foundings must go on during an upgrade, and a node and a payer of 0.9.0 do the acting |

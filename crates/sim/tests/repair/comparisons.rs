@@ -6,10 +6,11 @@ use super::Fleet;
 use crate::script::Script;
 use crate::{ALL, Aged, open_copy};
 use bytes::Bytes;
+use quorate_protocol::fleet::{LEVEL, Order};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Failure, Id, NodeId, Reply, Request};
-use quorate_sim::{LEVEL_OF_OLD_DATA, Scenario};
+use quorate_sim::{LEVEL_OF_OLD_DATA, Scenario, Stores};
 use quorate_store::Disk;
 
 /// Whichever node leads, it is in one of these.
@@ -144,6 +145,28 @@ fn no_certificate_has_the_time_of_a_foreign_entry() {
         voted.spoil(&spoilt, at_a_later_time);
         voted.fleet.migrate();
         voted.assert_only(&truth, &spoilt);
+    }
+}
+
+/// A majority reads a pack back. Here that may be the spoilt nodes alone, whichever leads.
+#[test]
+fn no_foreign_entry_moves_to_the_shelf_while_a_replica_has_the_true_one() {
+    let (_, true_times) = Voted::truth(true);
+    for spoilt in [&[0, 1, 2, 3][..], &[1, 2, 3, 4], &[]] {
+        let mut voted = Voted::new(true);
+        voted.spoil(spoilt, at_a_later_time);
+        voted.fleet.migrate();
+        let script = &mut voted.fleet.aged.script;
+        script.order(0, Order::RaiseLevel { level: LEVEL.into() }).unwrap();
+        script.world.sleep(5000);
+        let version = script.fleet(0).network.roster_version;
+        script.order(0, Stores::order(version, 4000)).unwrap();
+        script.world.sleep(300_000);
+        let kept = ALL.map(|node| open_copy(&voted.fleet.aged.disk(node), "log").first_index(0));
+        assert_eq!(kept.map(|first| first > voted.voted_at), [spoilt.is_empty(); 5], "{spoilt:?}");
+        if spoilt.is_empty() {
+            assert_eq!(voted.insist().voted_ms, true_times);
+        }
     }
 }
 

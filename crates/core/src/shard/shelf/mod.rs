@@ -1,6 +1,7 @@
 //! Moves a shard's old entries to the [shelf](quorate_shelf), and drops them from this node's disk.
 //!
 //! 1. The leader has a follower pack some applied entries, and put the pack in every store (`round`).
+//!    Entries from before 0.9.0 are first compared with every replica's (`old`).
 //! 2. The leader and further voters, a majority in all, each make that pack from their own logs, and find the
 //!    same bytes in every store (`work`). The leader then logs [`Shelved`](quorate_shard::state::Shelved).
 //! 3. A replica drops those entries once a checkpoint on its own disk lists the pack, and the window has passed.
@@ -10,6 +11,7 @@
 //!
 //! Only jobs on the shelf's own lanes ever wait for a store. Nothing else in the node waits for those.
 
+mod old;
 mod reads;
 mod round;
 mod scrub;
@@ -216,6 +218,9 @@ pub(crate) fn finish_shelf_job(host: &mut Host, shards: &mut Shards, done: Shelf
             host.shelf.counts.scrubbed_bytes += step.bytes;
             host.shelf.counts.mended += step.mended;
             shard.into_iter().for_each(|it| it.shelf.scrubber.finish(host.clock(), &step));
+        }
+        work::Outcome::Confirmed(through) => {
+            shard.into_iter().for_each(|it| it.shelf.rounds.old.finish(through))
         }
         work::Outcome::Fetched { reader, may_go_on } => reads::finish(host, reader, may_go_on),
     }

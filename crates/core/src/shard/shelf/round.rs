@@ -55,6 +55,7 @@ pub(super) struct Rounds {
     /// It stays the same when a round begins again, so that a failed one leaves no further object behind.
     wanted: Option<Ask>,
     round: Option<Round>,
+    pub old: super::old::OldEntries,
 }
 
 struct Round {
@@ -106,18 +107,20 @@ impl Shard {
         if rounds.round.is_none() && now >= rounds.rests_until {
             self.shelf.rounds.round = self.next_round(host);
         }
+        self.confirm_old_entries(host);
         self.send_asks(host);
     }
 
     fn next_round(&mut self, host: &mut Host) -> Option<Round> {
         let (id, now, store) = (self.group().id(), host.clock(), &host.disk.store);
         let pack_bytes = host.ordered_shelf()?.sizes().pack_bytes as u64;
-        let (list, through) = (&self.replica.state().shelving().list, self.replica.applied());
+        let (list, through) = (&self.replica.state().shelving().list, self.packable_through());
         // A log that is whole begins later than the list ends only if the retention has taken what lay between.
         let (after, first) = (list.last(), store.first_index(id).max(list.last() + 1));
         let entry_bytes = list.newest().map_or(0, |it| it.size / (it.last + 1 - it.first));
         let rounds = &mut self.shelf.rounds;
-        let is_due = now >= rounds.due_at || (through - after) * entry_bytes >= pack_bytes;
+        let is_due =
+            now >= rounds.due_at || through.saturating_sub(after) * entry_bytes >= pack_bytes;
         if !is_due || through < first || !store.is_whole(id) {
             return None;
         }

@@ -2,6 +2,7 @@
 
 use super::round::Ask;
 use super::scrub::{self, Step};
+use crate::repair::Copies;
 use crate::shard::Group;
 use bytes::Bytes;
 use quorate_consensus::Index;
@@ -11,7 +12,7 @@ use quorate_store::Snapshot;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-const READ_BYTES: usize = 1 << 20;
+pub(super) const READ_BYTES: usize = 1 << 20;
 
 pub(crate) struct ShelfJob {
     pub(super) group: Group,
@@ -25,6 +26,7 @@ pub(super) enum Work {
     Pack { asker: NodeId, ask: Ask, log: Snapshot },
     Scrub { from: Index, log: Snapshot },
     Fetch { reader: u64, index: Index },
+    Confirm { from: Index, log: Snapshot, copies: Copies },
 }
 
 pub(crate) struct ShelfDone {
@@ -37,6 +39,7 @@ pub(crate) struct ShelfDone {
 pub(super) enum Outcome {
     Packed { asker: NodeId, ask: Ask, pack: Option<PackRef> },
     Scrubbed(Step),
+    Confirmed(Index),
     Fetched { reader: u64, may_go_on: bool },
 }
 
@@ -57,6 +60,9 @@ impl ShelfJob {
             Work::Scrub { from, log } => {
                 let (step, failure) = scrub::step(&shelf, group.shard, &list, from, log);
                 (Outcome::Scrubbed(step), failure)
+            }
+            Work::Confirm { from, log, copies } => {
+                (Outcome::Confirmed(super::old::confirm(group, from, &log, &copies)), None)
             }
             Work::Fetch { reader, index } => {
                 let failure = shelf.fetch(group.shard, &list, index).err();
