@@ -68,7 +68,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 ## Checks that the release still needs
 
 - **Tests that cover less than in 0.9.0,** by [a second reading](what-gave-way-in-0100.md). No test pays an approval from a backup of version 2. H14's test of reports and proposals runs only at level 7. Python's `wait` is not run on a key that left in a freeze under 0.9.0. The independent check passes an export that has no signed list, and leaves that to `quorate verify`.
-- **Checks that a [later reading](what-gave-way-in-0100.md#a-later-reading) found weaker.** The flood of forwarded polls may no longer fill its node's table. The independent check believes any vote that is said to be deferred. The simulator does not judge the refusal of a founding with no stamp. No test limits a lone rotation's time at level 7. The tests of old revocations do not compare the ledgers.
+- **Checks that a [later reading](what-gave-way-in-0100.md#a-later-reading) found weaker.** The simulator demands a cause for the refusal of a founding with no stamp, but does not judge promise R for it. No test limits a lone rotation's time at level 7. The tests of old revocations do not compare the ledgers.
 - **Entries past the bounds that lack a test of both executions:** a node that cannot write its list of peers, a founding of an earlier release after a rollback to level 7, and a payer of 0.8.0 that already has its proof.
 - The changelog of 0.1.0 promises that its bench histories stay readable, and 0.10.0 has dropped their reader. Its changelog says so, but also that all stored data can still be read.
 - **First cases that need an adapted copy.** Three of the executor's now exit with 2, since Y12 refuses their backlog. Two more, those of E20, can no longer fail for the same reason. With an empty first run or `--from-start`, all five pass. E43's uncommitted entry passes if the leader logs a founding in place of an open.

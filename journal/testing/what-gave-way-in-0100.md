@@ -153,3 +153,20 @@ I attacked `844eb58b` on paper, and found no way to get a false signature into a
 | A reader stops each leader in turn by asking for such a certificate | The answer is `busy` and counts as a failed read. It does not stop the node |
 | **It has the same true vote, logged at another time,** as a copied fleet's log could | The signature passes, and the entry's date goes into `voted_ms`, which the node's receipt signs. So B23's row no longer says that no certificate is made from such an entry |
 | An inbox takes an open from a recent entry | That path skips the check. It needs a node that has just applied the foreign entry, which B23's row covers, and the body is still bound by its id |
+
+## After that reading
+
+A model that wrote none of the changes below checked each.
+
+| Change | Verdict |
+|---|---|
+| The flood of forwarded polls | Mended by a split. One test has six shards, so that the leaders have room, and again demands exactly 200,000 polls on node 0. The other keeps three shards for M117. Topping up the old test did not work, since its leaders were full |
+| The independent check's deferred votes | Mended. A new rule demands an approval, by a key that some earlier proposal would revoke, and a planted lie breaks it |
+| The refusal of a founding with no stamp | Partly mended. The simulator now demands level 8 or a loss. The checker still does not see the answer |
+| The test of 300 seeds | It runs the same 325 seeds, and then further ones until every listed event has been met, and not only a rebuild. Our first version stopped early and then lacked a deferred vote, which only the further seeds had met |
+| `finality.rs` takes a deferred vote for one that was not refused | Accepted. Promise R is about refusals, and any other unknown answer still fails |
+| The forks at level 7 | Stricter, since they compare the kept ledger and every abandoned byte. The row moved past the bounds. The third pair needs a coincidence, as [its entry](../consensus/proving-the-fork.md#forks-from-before-level-8) says |
+| V31's first minute | Its twin is a shard that is rolled back twice, with equal disks. So the row moved, and the known issues keep what a design could still narrow |
+| A shard with over 128 outcomes a minute | Moved, **but by a bound on cost and not by a twin.** Any cure stores a bit for each outcome on every node. The case needs the loss of every replica of the kept timeline, and 0.9.0 did keep that second after a plain copy |
+| T1's expected failure | It became two passing tests, and **the payment is still made.** A founding needs its stamp there, and only programs of 0.9.0 then act, as they do in any committee that has revoked a key |
+| B23's last case | Accepted. It needs the true entry to be on no running replica, and a test runs both executions |
