@@ -460,6 +460,7 @@ impl Samples {
                     drained: vec![7],
                     on_hold: true,
                     unvouched: vec![7],
+                    excused: vec![8],
                     network,
                     reports,
                     down,

@@ -43,6 +43,8 @@ pub struct Health {
     pub nodes: usize,
     /// Nodes that did not report and are not written off.
     pub down: Vec<NodeId>,
+    /// Nodes that have long been down, and for which no shard would wait after a power cut.
+    pub excused: Vec<NodeId>,
     /// Those that are still in the roster, where they count against every majority.
     pub written_off: Vec<NodeId>,
     /// So many are written off that one more failure would stop every rotation.
@@ -169,6 +171,7 @@ struct Nodes {
     roster: BTreeSet<NodeId>,
     up: BTreeSet<NodeId>,
     gone: BTreeSet<NodeId>,
+    excused: BTreeSet<NodeId>,
     /// Too few witnesses are sure, so a sweep needs every node. Enough are up to write off the rest.
     sweeps_need_all: bool,
 }
@@ -194,6 +197,7 @@ impl Health {
             roster,
             up: all_reports.iter().map(|report| report.node).collect(),
             gone: network.written_off.iter().copied().collect(),
+            excused: fleet.excused.iter().copied().collect(),
         };
         let mut by_shard = BTreeMap::<_, ShardReports>::new();
         for report in all_reports {
@@ -281,6 +285,7 @@ impl Health {
             replicas: network.replicas,
             nodes: size,
             down,
+            excused: fleet.excused.clone(),
             bare_majority: !written_off.is_empty() && 2 * (written_off.len() + 1) >= size,
             written_off,
             catching_up: reporting(|it| !it.witness_sure),
@@ -350,7 +355,8 @@ impl Health {
 
     /// The nodes for which an order that gives up only `named` would wait, as after a power cut.
     pub fn left_out_by(&self, named: &[NodeId]) -> Vec<NodeId> {
-        self.down.iter().copied().filter(|it| self.orders_need_all && !named.contains(it)).collect()
+        let is_awaited = |it: &NodeId| !named.contains(it) && !self.excused.contains(it);
+        self.down.iter().copied().filter(|it| self.orders_need_all && is_awaited(it)).collect()
     }
 
     pub(crate) fn is_removed(&self, node: NodeId) -> bool {
@@ -459,7 +465,7 @@ impl ShardHealth {
             BTreeSet::from_iter(reports.iter().flat_map(|(_, it)| it.waiting_for.clone()));
         waiting_for.extend(awaited.iter().filter(|it| !up.contains(it) || leader.is_none()));
         if nodes.sweeps_need_all {
-            waiting_for.extend(&(roster - up) | &awaited);
+            waiting_for.extend(&(&(roster - up) - &nodes.excused) | &awaited);
         }
         waiting_for.retain(|node| !gone.contains(node));
         // A leader may not have noticed yet that it has lost its majority.

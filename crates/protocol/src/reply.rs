@@ -486,6 +486,9 @@ pub struct FleetView {
     /// trusts has vouched for their keys.
     #[serde(default)]
     pub unvouched: Vec<NodeId>,
+    /// Nodes that have long been down, and for which no shard would wait after a power cut.
+    #[serde(default)]
+    pub excused: Vec<NodeId>,
 }
 
 /// The roster at an earlier version.

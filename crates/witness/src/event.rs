@@ -55,6 +55,8 @@ pub enum Event {
     Contradicted { shard: ShardId },
     /// [`crate::Witness::roster`] has changed.
     RosterChanged,
+    /// This excused node has caught up, and holds nothing of another timeline. It asks until it is taken back.
+    Returned { node: NodeId },
     /// A write-off or a rebuild has arrived.
     OrdersChanged,
 }

@@ -80,7 +80,7 @@ impl Gate {
         if ledger.witnessed >= stamp && self.news != Some(stamp) {
             return Ok(Some(Passage::Witnessed));
         }
-        if !self.poll.has_passed(cx, shard, stamp.head.length) {
+        if !self.poll.has_sure_majority(cx, shard, stamp.head.length) {
             let refusals = self.poll.tallies(cx).filter_map(|tally| tally.outbid);
             return Ok(refusals.max().map(Passage::Outbid));
         }

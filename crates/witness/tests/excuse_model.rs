@@ -3,7 +3,7 @@
 //!
 //! This checks the protocol, not the code. Any nodes may be silent, and at each moment any minority may have an
 //! old disk or be written off. A revived node is one whose disk went back to nothing. A gate and a sweep each take
-//! one step here, since `model.rs` checks their promises, their catch-up and their timing. The excused node may be
+//! one step here, since `model.rs` checks their catch-up and their timing. The excused node may be
 //! dead, or only cut off.
 //!
 //! `EXCUSE_MODEL=records,ballots,write_offs` checks another size.
@@ -52,6 +52,7 @@ impl Ledger {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Disk {
     copy: Ledger,
+    promised: u8,
     is_lost: bool,
     is_written_off: bool,
 }
@@ -93,6 +94,7 @@ enum Guard {
     GateDoesWithoutTheExcused,
     ReturnPassesWithoutThem,
     SweepTrustsOnlyAWitnessedExcuse,
+    PromisesDoWithoutThem,
     /// Without it, a node that holds the record and is written off counts twice.
     WrittenOffNodesDoNotAnswer,
     /// These two keep the gate passable.
@@ -164,9 +166,11 @@ impl Fleet {
             false => self.after(&best.log).1,
         };
         let sure = heard & state.those(|it| !it.is_lost);
-        let has_enough = self.span(&best).all(|(roster, _)| {
+        let has_enough = self.span(&best).all(|(roster, excused)| {
             let awaited = roster & !(heard | skipped | state.written_off());
-            is_most(sure, roster) || is_most(heard, roster) && awaited == 0
+            let uncounted = if self.has(Guard::PromisesDoWithoutThem) { excused } else { 0 };
+            is_most(sure, roster) && is_most(sure & !uncounted | state.written_off(), roster)
+                || is_most(heard, roster) && awaited == 0
         });
         has_enough.then_some(best)
     }
@@ -191,13 +195,16 @@ impl Fleet {
             Action::Store(at) => {
                 require(!state.disks[at].is_written_off)?;
                 (state.disks[at].copy, state.disks[at].is_lost) = (state.leader.clone(), false);
+                state.disks[at].promised = state.leader.ballot;
                 if let Err(place) = state.past.binary_search(&state.leader) {
                     state.past.insert(place, state.leader.clone());
                 }
             }
             Action::RollBack(at, to) => {
-                require(state.past[to].rank() < state.disks[at].copy.rank())?;
-                (state.disks[at].copy, state.disks[at].is_lost) = (state.past[to].clone(), true);
+                let (disk, old) = (&mut state.disks[at], state.past[to].clone());
+                require(old.rank() <= disk.copy.rank())?;
+                require(old != disk.copy || old.ballot < disk.promised)?;
+                (disk.promised, disk.copy, disk.is_lost) = (old.ballot, old, true);
             }
             Action::WriteOff(at) => {
                 require(state.written_off().count_ones() < self.write_offs)?;
@@ -214,8 +221,11 @@ impl Fleet {
                 require(heard & state.written_off() == 0)?;
                 let best = self.ceiling(state, heard)?;
                 state.is_broken |= !best.log.starts_with(&state.reported);
+                state.is_broken |=
+                    members(heard).all(|it| state.disks[it].promised < state.leader.ballot);
                 require(state.is_broken || state.leader.ballot + 1 < self.ballots)?;
                 state.leader = Ledger { ballot: state.leader.ballot + 1, ..best };
+                members(heard).for_each(|it| state.disks[it].promised = state.leader.ballot);
             }
         }
         let lost = state.those(|it| it.is_lost);
@@ -228,7 +238,8 @@ impl Model for Fleet {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let disk = Disk { copy: Ledger::default(), is_lost: false, is_written_off: false };
+        let disk =
+            Disk { copy: Ledger::default(), promised: 0, is_lost: false, is_written_off: false };
         let (leader, disks, past) = (Ledger::default(), vec![disk; NODES], vec![Ledger::default()]);
         vec![State { leader, disks, past, reported: Vec::new(), is_broken: false }]
     }
@@ -255,7 +266,9 @@ impl Model for Fleet {
     fn properties(&self) -> Vec<Property<Self>> {
         let can_pass = |fleet: &Self, state: &State| fleet.passes(state, !state.written_off());
         vec![
-            Property::always("a sweep finds all that was reported", |_, it: &State| !it.is_broken),
+            Property::always("a sweep finds every report and ballot", |_, it: &State| {
+                !it.is_broken
+            }),
             Property::always("the nodes that are left can pass the gate", can_pass),
         ]
     }
@@ -295,6 +308,7 @@ fn every_rule_of_an_excuse_is_needed() {
         (Guard::GateDoesWithoutTheExcused, Fleet::new(2, 1, 0)),
         (Guard::ReturnPassesWithoutThem, Fleet::new(2, 1, 0)),
         (Guard::SweepTrustsOnlyAWitnessedExcuse, Fleet::new(1, 2, 0)),
+        (Guard::PromisesDoWithoutThem, Fleet::new(1, 2, 0)),
         (Guard::WrittenOffNodesDoNotAnswer, Fleet::new(1, 1, 1)),
         (Guard::WriteOffLetsAnExcusedNodeCount, Fleet::new(1, 1, 2)),
         (Guard::RosterEndsExcuses, Fleet { write_offs: 0, ..Fleet::changing([ALL, E], 2) }),

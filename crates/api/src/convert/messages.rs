@@ -222,7 +222,7 @@ structs! {
     Proof { open, approvals, rejections, withdrawal, receipt, voted_ms }
     Invitation { id, open, epoch, epoch_hash, opened_ms }
     OlderRoster { version, nodes }
-    FleetView { network, reports, down, order_epoch, older_rosters, drained, on_hold, unvouched }
+    FleetView { network, reports, down, order_epoch, older_rosters, drained, on_hold, unvouched, excused }
 }
 
 impl Wire<pb::Outcomes> for Outcomes {

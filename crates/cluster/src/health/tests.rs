@@ -42,6 +42,7 @@ fn sound_fleet() -> FleetView {
         drained: Vec::new(),
         on_hold: false,
         unvouched: Vec::new(),
+        excused: Vec::new(),
         network,
         reports: ALL.map(report).into(),
         down: Vec::new(),

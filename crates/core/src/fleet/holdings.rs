@@ -4,7 +4,7 @@
 //! survey in which most of the roster have stored just the orders that this node holds. So it outlasts any
 //! minority of the disks, and whoever judges the next order knows of it.
 
-use super::Statuses;
+use super::{Statuses, excuses};
 use crate::host::Host;
 use quorate_protocol::fleet::{Node, Roster};
 use serde::{Deserialize, Serialize};
@@ -82,4 +82,18 @@ pub(super) fn hindrance(host: &Host, reached: &Statuses) -> Option<String> {
     (2 * holders <= roster.nodes().len())
         .then(|| "most nodes have yet to store the fleet committee's orders".into())
         .or_else(|| lag(host, reached))
+}
+
+/// Why no order can be answered yet, although most nodes have stored it. No sweep waits for an excused node, so the
+/// orders must outlast a minority of the disks without one. Nodes that are written off belong to that minority.
+pub(super) fn reliance_on_the_excused(host: &Host, reached: &Statuses) -> Option<String> {
+    let (own, excused) = (Stored::All(Holdings::of(host)), excuses::of_any_shard(host));
+    let counts = |node: &&Node| {
+        host.witness.written_off().contains(&node.id)
+            || !excused.contains(&node.id)
+                && reached.get(&node.id).is_some_and(|it| it.stored == own)
+    };
+    let nodes = host.witness.roster().nodes();
+    (2 * nodes.iter().filter(counts).count() <= nodes.len())
+        .then(|| "most nodes, apart from the excused, have yet to store the order".into())
 }

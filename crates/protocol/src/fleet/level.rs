@@ -51,6 +51,9 @@ pub mod since {
     /// The fleet committee may order that old log entries move to a shelf.
     pub const SHELF: Level = 8;
 
+    /// A ledger excuses a node that is long dead, so that no sweep waits for it.
+    pub const EXCUSED_WITNESSES: Level = 8;
+
     /// Stores keep their long lists in rolls, and archive files list their committees.
     pub const STORE_SUMMARIES: Level = 8;
 }

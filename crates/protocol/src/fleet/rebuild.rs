@@ -99,6 +99,7 @@ mod tests {
             drained: Vec::new(),
             on_hold: false,
             unvouched: Vec::new(),
+            excused: Vec::new(),
         };
         assert_eq!(fleet.survivors(0), [5, 2, 3, 4]);
     }

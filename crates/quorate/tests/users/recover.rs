@@ -1,9 +1,10 @@
 //! `quorate fleet recover` takes a fleet from an outage to service, or says what is left to the operator.
 
-use crate::backup::approve;
+use crate::backup::{approve, remove_carol};
 use crate::desk::{Desk, treasury};
 use quorate_protocol::NodeId;
 use serde_json::json;
+use std::time::{Duration, Instant};
 
 const RECOVER: &str = "quorate fleet recover -k net/fleet/operator.key --timeout 60s";
 
@@ -73,4 +74,33 @@ fn it_names_the_steps_that_no_order_can_take() {
     cut_power(&desk, &[2]);
     desk.exits(6, &format!("{RECOVER} --yes --gone 2"), "NEXT: add 1 node");
     approve(&desk, "");
+}
+
+#[test]
+fn a_fleet_of_nine_needs_no_order_after_a_power_cut_for_a_node_that_died_long_before() {
+    let desk = treasury("--nodes 9 --shards 4 --threads 1");
+    let (cluster, paid) = (desk.cluster(), approve(&desk, ""));
+    desk.ok("sed -i '1i heal_after = \"2s\"' net/nodes/*/node.toml");
+    cut_power(&desk, &[]);
+    desk.ok("quorate fleet status --healthy --wait 60s");
+    cluster.kill(0).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while desk.json("quorate fleet status")["excused"] != json!([0]) {
+        assert!(Instant::now() < deadline, "{}", desk.ok("quorate fleet status"));
+        std::thread::sleep(Duration::from_millis(250));
+    }
+
+    cut_power(&desk, &[0]);
+    let status = desk.exits(0, "quorate fleet status --wait 60s", "4 of 4 shards serving");
+    assert!(
+        status.lines().any(|it| it.split_whitespace().eq(["excused", "node", "0"])),
+        "{status}"
+    );
+    assert_eq!(desk.json(RECOVER)["results"], json!([]));
+    assert_eq!(desk.json(&format!("quorate decision show treasury {paid}"))["outcome"], "approved");
+    remove_carol(&desk, "treasury");
+
+    cluster.start(0).unwrap();
+    desk.ok("quorate fleet status --healthy --wait 60s");
+    assert_eq!(desk.json("quorate fleet status")["excused"], json!([]));
 }

@@ -122,6 +122,7 @@ mod tests {
             drained: Vec::new(),
             on_hold: false,
             unvouched: Vec::new(),
+            excused: Vec::new(),
         };
         let code_for = |shard| {
             plan(&fleet, &[shard])

@@ -82,6 +82,13 @@ impl InternalCommands {
         if follows_roster {
             commands.push(Command::WitnessBy { roster_version });
         }
+        // A gate does without all who are excused in any record that it covers, so these pass one at a time.
+        let excuse = cx.excuses.get(&shard.group.shard).filter(|it| {
+            it.roster_version == ledger.roster_version()
+                && !ledger.changes_witnesses_after(length)
+                && !ledger.excuses_after(length)
+        });
+        commands.extend(excuse.cloned().map(Command::Excuse));
         if self.mark_at(shard, gate) <= cx.clock() {
             let lease_ms = (LEASE_MS_PER_SHARD * u64::from(cx.settings.charter.shards))
                 .max(LEASE_MS_PER_NODE * cx.roster.nodes().len() as u64)

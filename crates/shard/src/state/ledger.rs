@@ -1,6 +1,6 @@
 //! The shard's own end of its ledger: the records that the fleet may not hold yet.
 
-use super::Salvage;
+use super::{Excuse, Salvage};
 use quorate_protocol::ledger::{Ballot, EntryId, Head, Placement, Record};
 use quorate_protocol::{Link, NodeId};
 use std::{collections::VecDeque, sync::Arc};
@@ -100,6 +100,11 @@ impl Ledger {
     /// Whether a change of witnesses lies past `length`.
     pub fn changes_witnesses_after(&self, length: u64) -> bool {
         self.records_after(length).any(|record| matches!(record, Record::Witnesses(_)))
+    }
+
+    /// Whether an excuse lies past `length`.
+    pub fn excuses_after(&self, length: u64) -> bool {
+        self.records_after(length).any(|record| matches!(record, Record::Excused(_)))
     }
 
     /// No change of the roster lies past this position.
@@ -214,13 +219,13 @@ impl Ledger {
         self.marks_mut().first_of_term.unwrap_or_else(|| self.owe_mark())
     }
 
-    /// A position that reveals every record but the marks and the hashes, which no answer shows.
+    /// A position that reveals every record but the marks, the hashes and the excuses, which no answer shows.
     pub(super) fn last_change(&self) -> u64 {
-        use Record::{Mark, Outcomes, Ticks};
+        use Record::{Excused, Mark, Outcomes, Ticks};
         let last = self
             .tail
             .iter()
-            .rfind(|(_, record)| !matches!(record, Mark(_) | Ticks(_) | Outcomes(_)));
+            .rfind(|(_, record)| !matches!(record, Mark(_) | Ticks(_) | Outcomes(_) | Excused(_)));
         last.map_or(0, |(head, _)| head.length)
     }
 
@@ -228,6 +233,12 @@ impl Ledger {
         if roster_version > self.roster_version {
             self.roster_version = roster_version;
             self.append(Record::Witnesses(roster_version));
+        }
+    }
+
+    pub(super) fn excuse(&mut self, Excuse { roster_version, nodes }: Excuse) {
+        if roster_version == self.roster_version {
+            self.append(Record::Excused(nodes));
         }
     }
 

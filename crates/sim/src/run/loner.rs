@@ -20,6 +20,10 @@ pub(super) fn is_approval(answer: &Answer) -> bool {
     matches!(answer, Ok(Reply::Voted(tally)) if tally.outcome == Outcome::Approved)
 }
 
+pub(super) fn is_execution(answer: &Answer) -> bool {
+    matches!(answer, Ok(Reply::Proposal(it)) if it.outcome == Outcome::Executed)
+}
+
 impl Loner {
     pub fn found(world: &mut World, prefix: &str, shard: ShardId, via: NodeId) -> Self {
         let mut names = (0..).filter_map(|at| format!("{prefix}{at}").parse::<Name>().ok());
@@ -84,15 +88,20 @@ impl Loner {
         [Request::Open(Box::new(open.sign(key))), Request::Vote(vote)]
     }
 
-    pub fn rotate(&mut self, world: &mut World) {
+    /// Proposes the next epoch, and returns it with the vote that would execute it.
+    pub fn propose(&self, world: &mut World) -> (Arc<Epoch>, Request) {
         let (key, terms) = (operator(1).0, self.terms(world, 2 * PATIENCE_MS));
         let next = Arc::new(self.epoch.successor(self.epoch.config().clone()).expect("an epoch"));
         let proposal = Proposal { next: next.clone(), proposer: key.public_key(), terms };
         let vote = Vote::sign(Subject::Proposal, &self.epoch, proposal.id(), Choice::Approve, key);
         self.insist(world, &Request::Propose(Box::new(proposal.sign(key)))).expect("a proposal");
-        let answer = self.insist(world, &Request::Vote(vote));
-        let is_done = matches!(&answer, Ok(Reply::Proposal(it)) if it.outcome == Outcome::Executed);
-        assert!(is_done, "a rotation failed: {answer:?}");
+        (next, Request::Vote(vote))
+    }
+
+    pub fn rotate(&mut self, world: &mut World) {
+        let (next, vote) = self.propose(world);
+        let answer = self.insist(world, &vote);
+        assert!(is_execution(&answer), "a rotation failed: {answer:?}");
         self.epoch = next;
     }
 }

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | The excuse and its end both pass without the node | E's return passes on A, B and E. A and B go back to old disks, and a sweep skips E |
 //! | A sweep trusts only an excuse that it knows to be witnessed | An orphaned excuse is on one disk. A later ballot's epoch passes on A, B and E, and A and B go back |
+//! | A sweep's promises do without the node too | A, B and E promise a ballot, and E stores its records. A and B go back, and a lower ballot reports an epoch, which E then outranks |
 //! | A change of roster ends every excuse | A roster of A and E could never pass the record that names it |
 //!
 //! So take the first gate that passed anything beyond the best that a sweep has found. It covered some record from
@@ -51,7 +52,7 @@ impl Ledger {
         std::iter::once(first).chain(later)
     }
 
-    /// For each roster that has any, the nodes that a gate for the first `length` records must do without.
+    /// For each roster that has any, the nodes that a gate or a sweep for the first `length` records must do without.
     pub fn uncounted_up_to(&self, length: u64) -> BTreeMap<u64, BTreeSet<NodeId>> {
         let mut uncounted = BTreeMap::<_, BTreeSet<_>>::new();
         for (roster, nodes) in self.excuses_up_to(length) {

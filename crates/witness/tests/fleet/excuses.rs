@@ -102,6 +102,16 @@ fn its_return_does_not_either() {
     lose_what_only_e_keeps(|world| excuse(world, &[]));
 }
 
+/// Were a ballot won on nodes 0, 1 and E, then E could come back with it after a lower one had reported an epoch.
+#[test]
+fn no_ballot_is_won_on_an_excused_node() {
+    let mut world = with_e_excused();
+    world.isolate([0, 1, E]);
+    world.elect_unanimously(0, 0);
+    world.run(10_000);
+    assert_eq!(world.shards[0].phase, Phase::Sweeping);
+}
+
 /// Only node 3 stores the excuse. A later ballot's rotation passes on 0, 1 and E, and the first two go back.
 #[test]
 fn an_orphaned_excuse_excuses_nobody() {
@@ -177,6 +187,27 @@ fn a_change_of_roster_ends_an_excuse() {
     assert_eq!((view.excused(), view.absentees()), (&[].into(), &[E].into()));
     cut_power(&mut world);
     assert!(!sweeps_without_e(&mut world));
+}
+
+/// The change of witnesses passes on 0, 1, 2 and E, of seven nodes. The first three then go back.
+#[test]
+fn a_sweep_waits_for_an_excused_node_once_there_is_a_newer_roster() {
+    let mut world = with_e_excused();
+    let newcomers = Vec::from_iter((0..2).map(|_| world.add_host()));
+    newcomers.iter().for_each(|&node| world.start(node));
+    world.order_roster(&newcomers, &[]);
+    world.expect_within(10_000, "admission", World::has_converged);
+    let old = [0, 1, 2].map(|node| world.hosts[node].disk.snapshot());
+    world.isolate([0, 1, 2, E]);
+    world.append(0, Record::Witnesses(1));
+    let head = world.rotate_and_wait(0);
+
+    cut_power(&mut world);
+    (0..3).for_each(|node| world.hosts[node].disk.restore(&old[node]));
+    assert!(!sweeps_without_e(&mut world));
+    world.start(E);
+    world.expect_within(20_000, "the sweep", |world| world.shards[0].is_serving());
+    assert_eq!(world.shards[0].head(), head);
 }
 
 #[test]

@@ -76,6 +76,7 @@ pub(super) fn describe(health: &Health) -> String {
     let up = health.nodes.saturating_sub(health.down.len() + health.written_off.len());
     let ailing = [
         ("down", &health.down),
+        ("excused", &health.excused),
         ("written off", &health.written_off),
         ("empty disk", &health.blank),
         ("catching up", &health.catching_up),

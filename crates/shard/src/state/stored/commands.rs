@@ -87,4 +87,5 @@ enum Command {
     RecordOutcomes,
     Searched(Box<state::Finding>),
     Shelved(Box<state::Shelved>),
+    Excuse(state::Excuse),
 }
