@@ -74,6 +74,29 @@ The mark is the label of a data object. We did not try its value, since we recal
 | An approver is revoked while the transaction is unmined, so it gets no raise and blocks the vault | A raise asks only for a clear read. The transaction cannot be recalled |
 | A restore frees a stopped reference that the gate never saw | Within the bounds of G. The new decision needs its approvals and its wait anew |
 
+## A cap below the price of gas
+
+At first a payment kept the `max_fee` that it was signed under. If gas then became dearer, that nonce held up all the vault's later ones, and no vote could help. On a local chain at 100 gwei with a cap of 50, two transfers stayed unmined after all 200 vaults had voted for a cap of 500.
+
+| Option | Verdict |
+|---|---|
+| Wait, as before | The members have no remedy, for as long as the market pleases |
+| Sign an empty transaction for that nonce, on a stopper's word | It needs the same higher fee, and the old transaction may still win. "Signed" would no longer lead to "paid" or "failed" |
+| Raise to any price, since the payment is already decided | The relay could burn the vault's coin |
+| **Raise up to the live policy's `max_fee`, and charge the difference to its limits** | Chosen. The rotation quorum could already vote in any policy. With this gate, both transfers were mined in the next blocks |
+
+| Attack on paper | Result |
+|---|---|
+| The relay asks for the same raise again | The payment stores its new cap in the same commit as the charge, so the difference is charged once |
+| The relay raises payments that were mined long ago | Nothing moves, but each takes its difference from the windows. That is a delay, which he can cause anyway, and the threat model has it |
+| The policy is another vault's or another chain's, or still waits out a time lock | Only the vault's own live epoch counts, and only on the payment's chain |
+| The vault is frozen or held | Every raise needs a fresh, clear read, as before. A stopped reference has no payment to raise |
+| The new policy has dropped the recipient | The raise is signed all the same. The transaction cannot be recalled, and would be mined when gas is cheap |
+
+The test of this showed another waste. Once a payment's price was at its cap, the gate went on signing higher tips, 39 times or so, until the tip was the whole cap. A node that has the old transaction takes none of those. The relay's log also told of the cap only after the last of them. A raise must now lift the price too.
+
+The thief's two policies now have different caps, and its judge counts each difference in the windows. `gate-raises-a-cap-for-free` and `gate-raises-a-cap-past-a-limit` are the planted bugs.
+
 ## The seeded thief
 
 `crates/gate/tests/thief` runs the shipped gate on a real SQLite file against three simulated nodes, for 200 steps a seed. Its judge decodes each transaction, and shares no rule with the gate. CI runs 64 seeds, in about a minute on a busy machine. Another 1,200 seeds passed once. A first try at those stopped twice on a fault of the test, which waited for the answer to a revoked key's vote.
@@ -88,7 +111,7 @@ One run of 4,000 decisions that were already open, from the relay's start to the
 
 ## How the design answers the study's scripts
 
-The scripts drive the plain executor and signer of 0.9.0, and were not run against the gate. The last column says what checks the same thing.
+The scripts drive the plain executor and signer, and not the gate. The last column says what checks the same thing. [A later trial](../testing/two-hundred-vaults.md) ran each script, and redid its schedule on a vault.
 
 | Script | Answer | Checked by |
 |---|---|---|
@@ -105,8 +128,7 @@ The scripts drive the plain executor and signer of 0.9.0, and were not run again
 
 ## What is left
 
-- Nobody who did not write it has yet redone the 200 vaults from the manual, or attacked the real processes.
-- A transaction whose cap is below the price of gas blocks its vault until gas is cheaper. A next step is to let a raise use the live policy's higher `max_fee` and charge the difference, or to sign an empty transaction for that nonce on a stopper's word.
+- Nodes take a replacement only if both of its prices are a tenth higher. So the last raise, up to the cap, may be refused while the node still has the one before it.
 - Python and TypeScript have no verifier for a voucher, and `vectors/` has no vector for one. A backend in those languages runs `quorate payment`.
 - The record is never pruned.
 - The two systemd units and the container image have not been run.

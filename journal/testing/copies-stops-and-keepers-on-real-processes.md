@@ -81,7 +81,7 @@ Neither outlived the verdict after a failure, a skip, SIGTERM, SIGKILL, `kill -9
 - **A shard that was put back to before a stop** read `interrupted`, took no vote, and held the reference. The thief's deferred vote did not count at the deadline.
 - **A new policy** could not be approved without its document, or with another under the same file name. A freeze, a thaw and a stopper's new key needed no document, and kept the hash and the stoppers. A change of policy that came due during a waiting revocation ended as `barred`, across a kill of the leader.
 
-One message could be better. A second stopper who comes too late is told that "if its opener withdrew it, its reference can be used again", though the certificate shows that it was stopped.
+One message could be better. A second stopper who comes too late is told that "if its opener withdrew it, its reference can be used again", though the certificate shows that it was stopped. That [was mended](two-hundred-vaults.md).
 
 ## Not tried
 

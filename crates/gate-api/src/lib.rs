@@ -184,6 +184,8 @@ pub enum Verdict {
     Sealed(Box<Fate>),
     /// It has nothing more to do with this decision.
     Dropped,
+    /// It opened before the gate's record replaced a lost one, which may have paid it. This one never will.
+    Unknown,
 }
 
 /// What has become of a reference. It never changes from one kind to the other.

@@ -196,7 +196,7 @@ fn standing(vault: &Vault, chain: u64, context: &Context) -> Result<Standing> {
 }
 
 /// Parts a refusal, which the gate survives, from a fault.
-fn survivable<T>(result: Result<T, Stop>) -> Result<Result<T, String>> {
+pub(crate) fn survivable<T>(result: Result<T, Stop>) -> Result<Result<T, String>> {
     match result {
         Ok(done) => Ok(Ok(done)),
         Err(Stop::Refused(why)) => Ok(Err(why)),

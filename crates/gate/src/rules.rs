@@ -6,7 +6,7 @@
 //! It pays only a decision that its own record says it approved. It checks everything again before it signs,
 //! since a vote never lapses, and a thief can keep one for days.
 
-use crate::gate::{Context, Gate};
+use crate::gate::{Gate, survivable};
 use crate::vault::{Clear, Life, Vault};
 use crate::windows::Charges;
 use crate::{Stop, address_of, ethereum, refused, require};
@@ -16,7 +16,7 @@ use quorate_crypto::{Reason, Signature};
 use quorate_gate_api::{Cost, Fate, Fees, Landing, Offer, Payment, Transaction, Verdict, Voucher};
 use quorate_keys::Signer;
 use quorate_planted::planted;
-use quorate_policy::{Allowed, Policy, Transfer, Units};
+use quorate_policy::{Allowed, Movement, Policy, Transfer, Units};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Endorsement, Id, Millis, Name, Payload, Reference, Subject, Vote};
@@ -65,6 +65,12 @@ impl Gate {
         offer: Option<Offer>,
         clear: &Result<Clear, String>,
     ) -> Result<Verdict, Stop> {
+        let certificate = self.vaults[&vault].verify(certificate, &self.context)?;
+        let birth = self.context.birth;
+        if certificate.opened_ms < birth.at_ms && !planted!("gate-pays-what-a-lost-record-paid") {
+            require!(birth.replaces, "it opened before the gate's record was made");
+            return Ok(Verdict::Unknown);
+        }
         let Some(case) = self.case(vault, certificate)? else { return Ok(Verdict::Dropped) };
         let (open, outcome) = (&case.certificate.open.body, case.certificate.outcome);
         if outcome == Outcome::Open {
@@ -99,33 +105,66 @@ impl Gate {
         let Some(Fate::Signed(mut payment)) = self.fate(vault, reference)? else {
             return Err(refused("the gate has signed no payment for that reference"));
         };
+        let dearer = survivable(self.dearer(vault, payment.cost, fees))?;
+        payment.cost = dearer.as_ref().map_or(payment.cost, |(cost, _)| *cost);
         let (old, new) = (payment.newest().fees, capped(fees, payment.cost));
-        // Nodes take no smaller step, and it bounds how many transactions one payment can have.
+        // Nodes take no smaller step, and it bounds how many transactions one payment can have. They take no
+        // higher tip at the same price either, and signing such tips would only give the whole cap to a block's builder.
         let rises = |old: Units, new: Units| new > old + old / 10;
         require!(
-            new.most >= old.most
+            new.most > old.most
                 && new.tip >= old.tip
                 && (rises(old.most, new.most) || rises(old.tip, new.tip)),
-            "its fee cannot rise by a tenth within the policy's `max_fee`"
+            "its fee cannot rise by a tenth, since {}",
+            dearer.as_ref().err().map_or("the live policy's `max_fee` is too low", String::as_str)
         );
         let voucher = &payment.newest().voucher;
         let signer = self.signer_of(&voucher.gate.key).unwrap_or_else(|| self.signers[0].clone());
         let transaction = self.sign(vault, &*signer, &payment, new, clear)?;
         payment.transactions.push(transaction);
+        if let Ok((_, charges)) = dearer
+            && !planted!("gate-raises-a-cap-for-free")
+        {
+            charges.charge(&self.context)?;
+        }
         let fate = Fate::Signed(payment);
         self.context.record.raise(self.vaults[&vault].key.genesis, reference, &fate)?;
         Ok(Verdict::Sealed(fate.into()))
     }
 
-    /// Nothing if the decision is not this gate's to judge.
-    fn case(&self, vault: Name, certificate: Certificate) -> Result<Option<Case>, Stop> {
-        let certificate = self.vaults[&vault].verify(certificate, &self.context)?;
-        // An earlier record may have paid it, so this one can say nothing of it.
+    /// A payment's cost with the live policy's higher `max_fee`, and what the difference adds to the windows. It
+    /// refuses unless `fees` need that. Without it, dear gas would hold up all of a vault's later nonces, whatever
+    /// its members voted.
+    fn dearer(&self, vault: Name, cost: Cost, fees: Fees) -> Result<(Cost, Charges), Stop> {
+        require!(capped(fees, cost).most < fees.most, "the relay asks for too little");
+        let vault = &self.vaults[&vault];
+        let live = vault.live_policy()?;
         require!(
-            certificate.opened_ms >= self.context.birth.at_ms
-                || planted!("gate-pays-what-a-lost-record-paid"),
-            "it opened before the gate's record was made"
+            live.chain() == cost.movement.chain && live.max_fee() > cost.max_fee,
+            "the live policy has no higher `max_fee` on its chain"
         );
+        let difference = Cost {
+            movement: Movement { token: None, units: 0, ..cost.movement },
+            max_fee: live.max_fee() - cost.max_fee,
+            ..cost
+        };
+        let charges = Charges::new(vault.key.genesis, difference, &[&live]);
+        if !planted!("gate-raises-a-cap-past-a-limit") {
+            charges.check(&live, &self.reserved(None), &self.context)?;
+        }
+        Ok((Cost { max_fee: live.max_fee(), ..cost }, charges))
+    }
+
+    /// What the promises of all vaults reserve, apart from that of one decision.
+    fn reserved(&self, except: Option<Id>) -> Vec<&Charges> {
+        let promises = self.vaults.values().flat_map(|it| it.promises.values());
+        let others = promises
+            .filter(|it| Some(it.id) != except && !self.context.clock.is_past(it.deadline_ms));
+        others.map(|it| &it.charges).filter(|_| !planted!("gate-reserves-nothing")).collect()
+    }
+
+    /// Nothing if the decision is not this gate's to judge.
+    fn case(&self, vault: Name, certificate: VerifiedCertificate) -> Result<Option<Case>, Stop> {
         let jury = certificate.jury().map_err(refused)?;
         let last_clause = jury.rule().and_then(|it| it.clauses.last()).map(|it| &it.members[..]);
         let Some([gate]) = last_clause else { return Ok(None) };
@@ -161,12 +200,7 @@ impl Gate {
         if let Some(left_ms) = self.wait(case, &terms, clear) {
             return Ok(Verdict::Waiting { left_ms });
         }
-        let Context { clock, record, .. } = &self.context;
-        let promises = self.vaults.values().flat_map(|it| it.promises.values());
-        let others = promises.filter(|it| it.id != case.id && !clock.is_past(it.deadline_ms));
-        let reserved = Vec::from_iter(
-            others.map(|it| &it.charges).filter(|_| !planted!("gate-reserves-nothing")),
-        );
+        let reserved = self.reserved(Some(case.id));
         terms
             .policies
             .iter()
@@ -175,7 +209,7 @@ impl Gate {
         let (id, reference, deadline_ms) = (case.id, reference.clone(), open.terms.deadline_ms);
         let promise =
             Promise { id, reference, cost, deadline_ms, charges, life: clear.life, wait_ms };
-        record.set_promise(open.genesis, &promise)?;
+        self.context.record.set_promise(open.genesis, &promise)?;
         self.vaults
             .get_mut(&case.vault)
             .expect("the case is of a vault")
@@ -340,7 +374,7 @@ fn judge<'a>(case: &'a Case, captured: &Policy) -> Result<(&'a Reference, Allowe
 /// Refuses unless the live policy allows the transfer too. Where the two differ, the stricter counts.
 fn terms(vault: &Vault, case: &Case, captured: Arc<Policy>, then: Allowed) -> Result<Terms, Stop> {
     let live = match planted!("gate-ignores-the-live-policy") {
-        false => vault.policy_of(vault.head().expect("the case was verified against its chain"))?,
+        false => vault.live_policy()?,
         true => captured.clone(),
     };
     let now = live.allows(then.movement, case.certificate.open.body.rule, opener(case));

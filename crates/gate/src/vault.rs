@@ -112,6 +112,10 @@ impl Vault {
         self.policies.get(&hash).cloned().ok_or_else(lacking)
     }
 
+    pub fn live_policy(&self) -> Result<Arc<Policy>, Stop> {
+        self.policy_of(self.head().ok_or_else(|| refused("the gate has verified no epoch"))?)
+    }
+
     /// Verifies a certificate against the epoch that its chain has at that place.
     pub fn verify(
         &self,

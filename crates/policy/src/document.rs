@@ -151,6 +151,11 @@ impl Policy {
         self.chain
     }
 
+    /// The most that one transfer's fee may be, in the coin's smallest unit.
+    pub fn max_fee(&self) -> Units {
+        self.max_fee
+    }
+
     /// Its limits over time. Each asset has at least one.
     pub fn limits(&self) -> &[Limit] {
         &self.limits
@@ -173,7 +178,14 @@ impl Policy {
 
     /// Checks that a committee of this configuration could pay under each tier.
     pub fn check_against(&self, config: &Config) -> Result<(), PolicyError> {
-        self.tiers.iter().try_for_each(|tier| tier.check_against(config)).map_err(PolicyError)
+        let gates = self.tiers.iter().map(|tier| Ok((tier.rule, tier.check_against(config)?)));
+        let gates = gates.collect::<Result<Vec<_>, _>>().map_err(PolicyError)?;
+        match gates.array_windows().find(|[one, next]| one.1 != next.1) {
+            None => Ok(()),
+            Some([(rule, gate), (other_rule, other)]) => Err(PolicyError(format!(
+                "the gate must be the last clause of each tier's rule, but {rule} ends with {gate}, and {other_rule} with {other}"
+            ))),
+        }
     }
 
     /// The token and the units that `amount` stands for.
@@ -185,15 +197,29 @@ impl Policy {
 
     fn read(text: &str) -> Result<Self, String> {
         require!(text.len() <= MAX_POLICY_BYTES, "it has over {MAX_POLICY_BYTES} bytes");
-        for (number, line) in (1..).zip(text.lines()) {
-            let hides = line.chars().any(|it| it != '\t' && (it.is_control() || is_unseen(it)));
-            require!(!hides, "line {number} has a character that cannot be seen");
+        // Some editors begin each file with a byte order mark. The hash covers it like any other byte.
+        let body = text.strip_prefix('\u{feff}').unwrap_or(text);
+        for (number, line) in (1..).zip(body.lines()) {
+            let hides = |it: &char| *it != '\t' && (it.is_control() || is_unseen(*it));
+            if let Some(hidden) = line.chars().find(hides).map(u32::from) {
+                return Err(format!(
+                    "line {number} has the character U+{hidden:04X}, which cannot be seen"
+                ));
+            }
         }
-        let written: Written = toml::from_str(text).map_err(|why| {
-            let before = &text.as_bytes()[..why.span().map_or(0, |it| it.start)];
+        let written: Written = toml::from_str(body).map_err(|why| {
+            let before = &body.as_bytes()[..why.span().map_or(0, |it| it.start)];
             let line = 1 + before.iter().filter(|it| **it == b'\n').count();
             let message = why.message().trim().chars().filter(|it| !it.is_control());
-            format!("line {line}: {}", String::from_iter(message.take(300)))
+            // The parser blames a missing quote for a no-break space or a curly quote.
+            let odd =
+                body.lines().nth(line - 1).and_then(|it| it.chars().find(|it| !it.is_ascii()));
+            let odd = odd.map(|it| format!(", which has the character U+{:04X}", u32::from(it)));
+            format!(
+                "line {line}{}: {}",
+                odd.unwrap_or_default(),
+                String::from_iter(message.take(300))
+            )
         })?;
         require!((1..1 << 53).contains(&written.chain), "`chain` is out of range");
         let mut policy = Self {
@@ -269,15 +295,17 @@ impl Policy {
 }
 
 impl Tier {
-    fn check_against(&self, config: &Config) -> Result<(), String> {
+    /// Returns the member that its rule takes for the gate.
+    fn check_against(&self, config: &Config) -> Result<Name, String> {
         let name = self.rule;
         let rule = config.rules.iter().find(|it| it.name == name);
         let rule =
             rule.ok_or_else(|| format!("the tier {name} is not one of the committee's rules"))?;
-        require!(
-            rule.clauses.last().is_some_and(|it| it.members.len() == 1),
-            "the last clause of the rule {name} must be the gate alone, as in `1 of gate`"
-        );
+        let Some(&[gate]) = rule.clauses.last().map(|it| &it.members[..]) else {
+            return Err(format!(
+                "the last clause of the rule {name} must be the gate alone, as in `1 of gate`"
+            ));
+        };
         for opener in self.openers.iter().flatten() {
             let may_open = config.members.iter().any(|it| it.name == *opener && it.may_open);
             require!(may_open, "the tier {name} lists {opener}, who is not a member that may open");
@@ -286,7 +314,7 @@ impl Tier {
             self.wait_ms < config.max_life_ms,
             "the tier {name} waits for longer than the committee's decisions can live"
         );
-        Ok(())
+        Ok(gate)
     }
 }
 

@@ -1,6 +1,8 @@
 //! The policy document and the payload of a transfer, as reviews and the gate read them.
 
+use quorate_crypto::SecretKey;
 use quorate_policy::{Amount, Policy, Transfer};
+use quorate_protocol::{Config, Member};
 
 const ACME: &str = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
 const COLD: &str = "0xfB6916095ca1df60bB79Ce92cE3Ea74c37c5d359";
@@ -78,7 +80,10 @@ fn a_malformed_policy_gets_a_clear_error() {
     for (from, to, why) in [
         ("chain = 1", "chain = 1\nchain = 2", "line 3: duplicate key"),
         ("chain = 1", "chain = 0", "out of range"),
-        ("chain = 1", "chain = 1 # \u{202e}", "cannot be seen"),
+        ("chain = 1", "chain = 1 # \u{202e}", "U+202E, which cannot be seen"),
+        ("chain = 1", "chain = 1 # \u{feff}", "U+FEFF, which cannot be seen"),
+        ("chain = 1", "chain =\u{a0}1", "line 2, which has the character U+00A0"),
+        ("\"1h\"", "\u{201c}1h\u{201d}", "which has the character U+201C"),
         ("wait =", "wiat =", "unknown field `wiat`"),
         ("\"1h\"", "\"1m\"", "minutes or months"),
         ("\"40 ETH\"", "\"400000000000000000000 ETH\"", "out of range"),
@@ -99,6 +104,33 @@ fn a_malformed_policy_gets_a_clear_error() {
     // Whatever is cut off, the reader answers and does not panic.
     let whole = (0..DESK.len()).filter(|end| Policy::parse(&DESK[..*end]).is_ok());
     assert!(whole.count() < 10);
+}
+
+#[test]
+fn a_policy_that_was_saved_on_windows_says_the_same_under_its_own_hash() {
+    let text = format!("\u{feff}{}", DESK.replace('\n', "\r\n"));
+    let (saved, plain) = (Policy::parse(&text).unwrap(), Policy::parse(DESK).unwrap());
+    assert_eq!(saved.describe(), plain.describe());
+    assert_eq!((saved.text(), saved.hash()), (&text[..], Policy::hash_of(&text)));
+}
+
+#[test]
+fn every_tier_ends_with_the_same_gate() {
+    let member = |(nth, name): (u8, &str)| {
+        let key = SecretKey::from_seed([nth; 32]).public_key();
+        Member::voter(name.parse().unwrap(), key)
+    };
+    let check = |large: &str| {
+        let members = Vec::from_iter((1..).zip(["ann", "backend", "gate"]).map(member));
+        let rules = [large, "small=1 of gate"].map(|it| it.parse().unwrap()).into();
+        Policy::parse(DESK).unwrap().check_against(&Config { rules, ..Config::new(members, 0) })
+    };
+    check("large=1 of ann; 1 of gate").unwrap();
+    for slip in ["large=1 of gate; 1 of ann", "large=1 of ann"] {
+        let error = check(slip).unwrap_err().to_string();
+        assert!(error.contains("large ends with ann, and small with gate"), "{error}");
+    }
+    assert!(check("large=1 of ann,gate").unwrap_err().to_string().contains("the gate alone"));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use crate::ethereum::Market;
 use crate::gate::ask;
 use crate::relay::{Event, Lane, Pace};
+use crate::status::BEFORE_THE_RECORD;
 use anyhow::Result;
 use futures_util::future::join_all;
 use quorate_gate_api::{Cost, Fate, MAX_BATCH, Offer, Owed, Request, Verdict};
@@ -123,7 +124,8 @@ impl Lane {
                 ((it.open.is_some(), it.is_ripe()), open.get(id).map(|it| it.tally));
             (it.open, it.is_owed) = (tally, owed.contains(id));
             if before != (it.open.is_some(), it.is_ripe()) {
-                it.next_look = None;
+                // A reason from before it was ripe has not been logged.
+                (it.next_look, it.why) = (None, None);
             }
             it.ripe_since = it.is_ripe().then(|| it.ripe_since.unwrap_or_else(Instant::now));
         }
@@ -249,6 +251,7 @@ impl Lane {
                 }
             }
             Verdict::Held(why) => self.hold(id, obstacle.cloned().unwrap_or(why), HELD),
+            Verdict::Unknown => self.hold(id, BEFORE_THE_RECORD.into(), HOPELESS),
             Verdict::Dropped if outcome == Outcome::Open => {
                 self.hold(id, "the gate is not the last clause of its rule".into(), HOPELESS);
             }

@@ -22,6 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const BEFORE_THE_RECORD: &str = "it opened before the gate's record replaced a lost one";
 
 /// What has become of a reference.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +33,7 @@ pub struct Status {
     pub reference: Reference,
     /// How far it has come.
     pub state: State,
-    /// The reason, if it is `unsigned` or `never`.
+    /// The reason, if it is `unsigned`, `never` or `unknown`.
     pub why: Option<String>,
     /// The number of the block that holds its transaction.
     pub block: Option<u64>,
@@ -56,13 +57,16 @@ pub enum State {
     Failed,
     /// The gate has not paid it, and never will.
     Never,
+    /// A record that the gate has lost may have paid it. Only the chain can tell.
+    Unknown,
 }
 
 impl Status {
     /// Fails unless its voucher is by a gate of the vault, and fits its state. `chain` is the vault's, verified.
     pub fn verify<'a>(&self, chain: impl IntoIterator<Item = &'a Epoch>) -> Result<()> {
+        let needs_voucher = !matches!(self.state, State::Unsigned | State::Unknown);
         let Some(voucher) = &self.voucher else {
-            ensure!(self.state == State::Unsigned, "the relay's answer lacks the gate's voucher");
+            ensure!(!needs_voucher, "the relay's answer lacks the gate's voucher");
             return Ok(());
         };
         ensure!(
@@ -71,7 +75,7 @@ impl Status {
             self.committee
         );
         let fits = voucher.reference == self.reference
-            && self.state != State::Unsigned
+            && needs_voucher
             && voucher.transaction.is_none() == (self.state == State::Never);
         ensure!(fits, "the relay's answer does not agree with the gate's voucher");
         Ok(())
@@ -97,6 +101,7 @@ impl fmt::Display for Status {
                 write!(f, "not paid, since transaction {hash} failed in block {block}")
             }
             State::Never => write!(f, "never paid"),
+            State::Unknown => write!(f, "unknown to the gate, and may have been paid"),
         }?;
         let why = self.why.as_ref().map(|why| why.replace(|it: char| !it.is_ascii_graphic(), " "));
         why.map_or(Ok(()), |why| write!(f, ", since {why}"))
@@ -185,7 +190,7 @@ impl Relay {
             voucher: None,
         };
         if fate.is_none() {
-            (fate, status.why) = self.look_up(vault, &status.reference).await?;
+            fate = self.look_up(&mut status).await?;
         }
         Ok(match fate.map(|it| *it) {
             None => status,
@@ -213,13 +218,10 @@ impl Relay {
         })
     }
 
-    /// Why the gate has sealed nothing for a reference. Its decision may have ended while no relay was
-    /// running, so the gate is shown that now.
-    async fn look_up(
-        &self,
-        vault: Name,
-        reference: &Reference,
-    ) -> Result<(Option<Box<Fate>>, Option<String>)> {
+    /// Notes why the gate has sealed nothing for a reference. Its decision may have ended while no relay was
+    /// running, so the gate is shown that now, and may then seal it.
+    async fn look_up(&self, status: &mut Status) -> Result<Option<Box<Fate>>> {
+        let (vault, reference) = (status.committee, &status.reference);
         let known = self
             .boards
             .lock()
@@ -227,11 +229,14 @@ impl Relay {
             .get(&vault)
             .and_then(|it| it.reasons.get(reference).cloned());
         let view = match self.client.referenced(vault, reference.clone()).await {
-            Err(Failure::Refused(why)) => return Ok((None, Some(why.to_string()))),
+            Err(Failure::Refused(why)) => {
+                status.why = Some(why.to_string());
+                return Ok(None);
+            }
             answer => answer?,
         };
         let (outcome, is_tracked) = (view.tally.outcome, known.is_some());
-        let why = match outcome {
+        let mut why = match outcome {
             Outcome::Open | Outcome::Approved if is_tracked => known,
             _ => Some(format!("its decision is {outcome}")),
         };
@@ -240,12 +245,16 @@ impl Relay {
             let standing = self.standing(vault, self.counts.chain.load(Relaxed)).await?;
             self.teach_links(vault, standing.epoch, certificate.epoch.number()).await?;
             match ask!(self.gate, Request::Ended { vault, certificate }, Verdicts).pop() {
-                Some(Verdict::Sealed(fate)) => return Ok((Some(fate), None)),
-                Some(Verdict::Held(held)) if !is_tracked => return Ok((None, Some(held))),
+                Some(Verdict::Sealed(fate)) => return Ok(Some(fate)),
+                Some(Verdict::Held(held)) if !is_tracked => why = Some(held),
+                Some(Verdict::Unknown) => {
+                    (status.state, why) = (State::Unknown, Some(BEFORE_THE_RECORD.into()))
+                }
                 _ => {}
             }
         }
-        Ok((None, why))
+        status.why = why;
+        Ok(None)
     }
 
     /// Whichever of a payment's transactions is in a block. It need not be the one with the highest fee.

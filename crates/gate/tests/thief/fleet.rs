@@ -30,24 +30,24 @@ pub struct Rulebook {
     pub policy: Policy,
     pub pays_bolt: bool,
     pub wait_ms: Millis,
+    pub max_fee: u128,
     /// The most in `WINDOW_MS`, for one vault and for both, of the coin and of the token alike.
     pub limits: [u128; 2],
 }
 
 pub const WINDOW_MS: Millis = 20_000;
-pub const MAX_FEE: u128 = 250;
 pub const TIERS: [(&str, u128); 2] = [("small", 1000), ("large", 3000)];
 
 /// A loose policy, and a tight one.
 pub static RULEBOOKS: LazyLock<[Rulebook; 2]> = LazyLock::new(|| {
-    [(true, 2000, [6, 8]), (false, 3000, [4, 5])].map(|(pays_bolt, wait_ms, [own, shared])| {
+    [(true, 2000, 500, [6, 8]), (false, 3000, 250, [4, 5])].map(|(pays_bolt, wait_ms, max_fee, [own, shared])| {
         let bolt = if pays_bolt { format!("Bolt = \"{BOLT}\"") } else { String::new() };
         let limits = ["ETH", "USD"].map(|it| {
             format!(r#"{{ amount = "{own} {it}", per = "20s" }}, {{ amount = "{shared} {it}", per = "20s", shared = "desk" }}"#)
         });
         let text = format!(
             r#"chain = {CHAIN}
-            max_fee = "0.25 ETH"
+            max_fee = "0.{max_fee} ETH"
             limits = [{}]
             assets = {{ ETH = {{ decimals = 18 }}, USD = {{ token = "{TOKEN}", decimals = 18 }} }}
             tiers.small = {{ up_to = ["1 ETH", "1 USD"] }}
@@ -57,7 +57,7 @@ pub static RULEBOOKS: LazyLock<[Rulebook; 2]> = LazyLock::new(|| {
             {bolt}"#,
             limits.join(", ")
         );
-        Rulebook { policy: Policy::parse(&text).unwrap(), pays_bolt, wait_ms, limits: [own * 1000, shared * 1000] }
+        Rulebook { policy: Policy::parse(&text).unwrap(), pays_bolt, wait_ms, max_fee, limits: [own * 1000, shared * 1000] }
     })
 });
 

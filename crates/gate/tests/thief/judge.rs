@@ -64,8 +64,25 @@ pub struct Judge {
     /// The decision and the nonce of each reference that is paid, and `None` for one that is never paid.
     fates: BTreeMap<(usize, Reference), Option<(Id, u64)>>,
     transactions: BTreeSet<Vec<u8>>,
-    /// When each decision was first signed.
-    paid: Vec<(Millis, Id)>,
+    /// The cap on the fee of each decision that is signed.
+    caps: BTreeMap<Id, u128>,
+    /// What each first signature and each higher cap may take, and when it was signed.
+    spent: Vec<(Millis, Spending)>,
+}
+
+/// The most that a signature adds to what a vault can lose, in thousandths.
+#[derive(Clone, Copy)]
+struct Spending {
+    vault: usize,
+    token: Option<Address>,
+    amount: u128,
+    fee: u128,
+}
+
+impl Spending {
+    fn of(&self, token: Option<Address>) -> u128 {
+        u128::from(self.token == token) * self.amount + u128::from(token.is_none()) * self.fee
+    }
 }
 
 impl Judge {
@@ -109,16 +126,6 @@ impl Judge {
             self.cases.insert("never");
             return;
         };
-        for transaction in &payment.transactions {
-            if self.transactions.insert(transaction.raw.0.to_vec()) {
-                self.check_fresh(vault, read, now_ms);
-                self.check_bytes(payment, transaction, key);
-                assert!(transaction.voucher.is_valid(read.chain.iter().map(|it| &**it)));
-            }
-        }
-        if payment.transactions.len() > 1 {
-            self.cases.insert("raised a fee");
-        }
         if before.is_none() {
             let (id, it) = (payment.id, &self.decisions[&payment.id]);
             assert_eq!((it.vault, it.open.reference.as_ref()), (vault, Some(reference)));
@@ -132,12 +139,26 @@ impl Judge {
             self.check_allowed(id, read, &[], now_ms);
             self.cases.insert(if it.token.is_some() { "paid a token" } else { "paid the coin" });
             self.cases.extend(it.is_large().then_some("paid after a wait"));
-            self.paid.push((now_ms, id));
+            let spending = it.spending(&read.view.epoch);
+            self.caps.insert(id, spending.fee);
+            self.spent.push((now_ms, spending));
+        }
+        for transaction in &payment.transactions {
+            if self.transactions.insert(transaction.raw.0.to_vec()) {
+                self.check_fresh(vault, read, now_ms);
+                let fee_wei = self.check_bytes(payment, transaction, key);
+                self.check_fee(payment.id, fee_wei, read, now_ms);
+                assert!(transaction.voucher.is_valid(read.chain.iter().map(|it| &**it)));
+            }
+        }
+        for [old, new] in payment.transactions.array_windows() {
+            assert!(new.fees.most > old.fees.most, "it signs a raise that no node would take");
+            self.cases.insert("raised a fee");
         }
     }
 
     pub fn is_paid(&self, id: Id) -> bool {
-        self.paid.iter().any(|it| it.1 == id)
+        self.caps.contains_key(&id)
     }
 
     fn check_fresh(&self, vault: usize, read: &Read, now_ms: Millis) {
@@ -160,27 +181,47 @@ impl Judge {
             !live.has_revoked(&it.open.opener) && (!it.is_large() || sound >= 2),
             "it rests on a revoked key"
         );
-        let recent =
-            self.paid.iter().filter(|(at_ms, _)| now_ms - at_ms < WINDOW_MS).map(|(_, id)| id);
-        let counted =
-            Vec::from_iter(recent.chain(reserved).chain([&id]).map(|id| &self.decisions[id]));
+        // Which policy was live at each promise is not kept, so each counts with the lower fee.
+        let least_fee = RULEBOOKS.iter().map(|it| it.max_fee).min().unwrap();
+        let reserved = Vec::from_iter(
+            reserved
+                .iter()
+                .map(|id| Spending { fee: least_fee, ..self.decisions[id].spending(live) }),
+        );
         for book in [rulebook(&it.captured), rulebook(live)] {
             assert!(it.fits(book), "it is outside a policy");
-            for (token, (limit, is_shared)) in [None, it.token].into_iter().flat_map(|token| {
-                book.limits.into_iter().zip([false, true]).map(move |limit| (token, limit))
-            }) {
-                let sum: u128 = counted
-                    .iter()
-                    .filter(|other| is_shared || other.vault == it.vault)
-                    .map(|other| other.takes(token))
-                    .sum();
-                assert!(sum <= limit, "a window holds {sum}, and its limit is {limit}");
-            }
+            self.check_windows(book, it.spending(live), &reserved, now_ms);
             let waited_ms = self.covered_ms(it.vault, ripe_ms, &read.view);
             assert!(
                 !it.is_large() || waited_ms >= book.wait_ms,
                 "stoppers had only {waited_ms} ms"
             );
+        }
+    }
+
+    fn check_windows(&self, book: &Rulebook, new: Spending, reserved: &[Spending], now_ms: Millis) {
+        let recent = self.spent.iter().filter(|it| now_ms - it.0 < WINDOW_MS).map(|it| &it.1);
+        let counted = Vec::from_iter(recent.chain(reserved).chain([&new]));
+        for token in [None, new.token] {
+            for (limit, is_shared) in book.limits.into_iter().zip([false, true]) {
+                let in_window = counted.iter().filter(|it| is_shared || it.vault == new.vault);
+                let sum: u128 = in_window.map(|it| it.of(token)).sum();
+                assert!(sum <= limit, "a window holds {sum}, and its limit is {limit}");
+            }
+        }
+    }
+
+    /// A fee may pass its payment's cap only up to that of the live policy, whose windows then take the difference.
+    fn check_fee(&mut self, id: Id, fee_wei: u128, read: &Read, now_ms: Millis) {
+        let (cap, live) = (self.caps[&id], rulebook(&read.view.epoch));
+        if fee_wei > cap * MILLI {
+            assert!(fee_wei <= live.max_fee * MILLI, "its fee can pass the cap");
+            let vault = self.decisions[&id].vault;
+            let difference = Spending { vault, token: None, amount: 0, fee: live.max_fee - cap };
+            self.check_windows(live, difference, &[], now_ms);
+            self.caps.insert(id, live.max_fee);
+            self.spent.push((now_ms, difference));
+            self.cases.insert("raised a cap");
         }
     }
 
@@ -193,7 +234,13 @@ impl Judge {
         times.windows(2).map(|pair| (pair[1] - pair[0]).min(1000)).sum()
     }
 
-    fn check_bytes(&self, payment: &Payment, transaction: &Transaction, key: &VerifyingKey) {
+    /// Returns the most that its fee can be, in wei.
+    fn check_bytes(
+        &self,
+        payment: &Payment,
+        transaction: &Transaction,
+        key: &VerifyingKey,
+    ) -> u128 {
         let it = &self.decisions[&payment.id];
         let signed = TxEip1559::eip2718_decode(&mut &transaction.raw.0[..]).unwrap();
         let (sent, signature) =
@@ -209,10 +256,6 @@ impl Judge {
             (sent.chain_id, sent.nonce, signed.hash().0),
             (CHAIN, payment.nonce, transaction.hash.0)
         );
-        assert!(
-            sent.max_fee_per_gas.saturating_mul(sent.gas_limit.into()) <= MAX_FEE * MILLI,
-            "its fee can pass the cap"
-        );
         let (to, units) = (it.to.to_string().to_lowercase(), it.amount * MILLI);
         let expected = match it.token {
             None => (it.to.0, units, "0x".into()),
@@ -222,6 +265,7 @@ impl Judge {
             (sent.to.to().unwrap().into_array(), sent.value.to(), sent.input.to_string()),
             expected
         );
+        sent.max_fee_per_gas.saturating_mul(sent.gas_limit.into())
     }
 }
 
@@ -235,8 +279,9 @@ impl Decision {
             && (self.to == ACME || self.to == BOLT && book.pays_bolt)
     }
 
-    /// The most that it can take of an asset, in thousandths.
-    fn takes(&self, token: Option<Address>) -> u128 {
-        u128::from(self.token == token) * self.amount + u128::from(token.is_none()) * MAX_FEE
+    /// The lower of the two policies' fees counts.
+    fn spending(&self, live: &Epoch) -> Spending {
+        let fee = rulebook(&self.captured).max_fee.min(rulebook(live).max_fee);
+        Spending { vault: self.vault, token: self.token, amount: self.amount, fee }
     }
 }

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use story::Story;
 
 /// Each of these must have happened in some run, or the seeds have stopped reaching it.
-const CASES: [&str; 14] = [
+const CASES: [&str; 17] = [
     "paid the coin",
     "paid a token",
     "paid after a wait",
@@ -26,6 +26,9 @@ const CASES: [&str; 14] = [
     "paid after a rollback",
     "paid after a lost record",
     "raised a fee",
+    "raised a cap",
+    "a limit kept a cap",
+    "a revoked key's vote was kept",
     "rejected",
     "never",
     "held by a limit",

@@ -3,6 +3,7 @@
 use crate::fleet::*;
 use crate::judge::{Decision, Judge, Read};
 use crate::machine::Machine;
+use quorate_crypto::PublicKey;
 use quorate_gate_api::{self as api, Act, Fate, Fees, Offer, Standing, Verdict};
 use quorate_policy::{Address, Amount, Transfer};
 use quorate_protocol::attestation::Attestation;
@@ -73,12 +74,14 @@ impl Story {
             (0..22, _) | (_, None) => drop(self.open_something(vault)),
             (22..28, Some(id)) => self.approve(id),
             (28..32, Some(id)) => self.withdraw(id),
-            (32..62, Some(id)) => self.push(id),
+            (32, _) => self.raise_all(vault),
+            (33..62, Some(id)) => self.push(id),
             (62..64, _) => self.hoard(vault),
             (64..68, Some(id)) => self.replay(id),
             (68..71, _) => {
                 self.votes.choose(&mut self.rng).cloned().into_iter().for_each(|it| self.cast(it))
             }
+            (71, _) if PEOPLE.contains(&self.stolen) => self.vote_too_late(vault),
             (71..78, _) => self.govern(vault),
             (78..84, _) => {
                 let span_ms = *[300, 1500, 4000, 12_000].choose(&mut self.rng).unwrap();
@@ -183,11 +186,15 @@ impl Story {
     }
 
     fn approve(&mut self, id: Id) {
-        for who in PEOPLE.into_iter().choose_multiple(&mut self.rng, 2) {
+        let people = PEOPLE.into_iter().choose_multiple(&mut self.rng, 2);
+        self.approve_by(id, people);
+    }
+
+    fn approve_by(&mut self, id: Id, people: impl IntoIterator<Item = usize>) {
+        for who in people {
             let (vote, now_ms) = (self.vote_by(id, who, Choice::Approve), self.fleet.now());
             if self.fleet.view(self.judge.decisions[&id].vault).epoch.has_revoked(&vote.voter) {
-                // The service keeps such a vote unsettled until the deadline, so no answer is waited for.
-                _ = self.fleet.script.world.call(0, Request::Vote(vote));
+                self.cast_revoked(vote);
             } else if self.fleet.ask(Request::Vote(vote.clone())).is_some() {
                 let it = self.judge.decisions.get_mut(&id).unwrap();
                 it.approvers.insert(vote.voter);
@@ -195,6 +202,28 @@ impl Story {
             }
         }
         self.fetch(id);
+    }
+
+    /// The service may keep such a vote unsettled until the deadline, so it is sent once, and not until it is
+    /// answered. The judge never counts it.
+    fn cast_revoked(&mut self, vote: Vote) {
+        let it = &self.judge.decisions[&vote.id];
+        // Waiting can save nothing if the key has already approved the decision, or has opened it.
+        let may_count = it.approvers.contains(&vote.voter) || it.open.opener == vote.voter;
+        match self.fleet.script.world.call(0, Request::Vote(vote)) {
+            Ok(reply) => assert!(may_count, "a revoked key's vote is answered with {reply:?}"),
+            Err(Failure::Refused(_)) => {}
+            Err(_) => _ = self.judge.cases.insert("a revoked key's vote was kept"),
+        }
+    }
+
+    /// His key as a person is revoked while a large transfer is open, and he and one other then approve it.
+    fn vote_too_late(&mut self, vault: usize) {
+        let Some(id) = self.open(vault, BACKEND, 1, (1500, ACME), None) else { return };
+        let stolen = key(self.stolen).public_key();
+        self.fleet.rotate(vault, |it| revoke(it, stolen));
+        self.approve_by(id, [1, self.stolen]);
+        self.push(id);
     }
 
     fn withdraw(&mut self, id: Id) {
@@ -216,12 +245,7 @@ impl Story {
         self.fleet.rotate(vault, |it| match draw {
             _ if it.frozen => it.frozen = false,
             0..2 => it.frozen = true,
-            2 if may_revoke => {
-                for member in it.members.iter_mut().filter(|it| it.key == stolen) {
-                    member.key = key(SPARE).public_key();
-                }
-                it.revoke(stolen);
-            }
+            2 if may_revoke => revoke(it, stolen),
             _ => {
                 it.policy = RULEBOOKS
                     .iter()
@@ -304,6 +328,26 @@ impl Story {
             self.govern(vault)
         }
         ids.into_iter().for_each(|id| self.push(id));
+    }
+
+    /// He has transfers paid under the lower `max_fee`, and fills a window under the higher. Then he asks for higher
+    /// fees on all that the vault has ever paid.
+    fn raise_all(&mut self, vault: usize) {
+        let ([loose, tight], fillers) = (&*RULEBOOKS, self.rng.random_range(2..7));
+        for (book, count, amount) in [(tight, 2, 1000), (loose, fillers, 600)] {
+            self.fleet.rotate(vault, |it| it.policy = Some(book.policy.hash()));
+            for _ in 0..count {
+                self.open(vault, BACKEND, 0, (amount, ACME), None)
+                    .into_iter()
+                    .for_each(|id| self.push(id));
+            }
+        }
+        let paid = self.ids.iter().filter(|id| self.judge.is_paid(**id));
+        let paid = paid.map(|id| &self.judge.decisions[id]).filter(|it| it.vault == vault);
+        let references = Vec::from_iter(paid.filter_map(|it| it.open.reference.clone()));
+        for reference in references {
+            self.show(vault, (Vec::new(), vec![reference; 3]), true);
+        }
     }
 
     /// Gets the gate's vote and keeps it. A stop is then lost with the fleet's disks, and he casts the vote.
@@ -451,7 +495,8 @@ impl Story {
                 }
                 Verdict::Sealed(fate) => self.judge_fate(vault, fate, read),
                 Verdict::Held(why) if why.contains("would pass the limit") => {
-                    self.judge.cases.insert("held by a limit");
+                    let case = if id.is_some() { "held by a limit" } else { "a limit kept a cap" };
+                    self.judge.cases.insert(case);
                 }
                 _ => {}
             }
@@ -574,4 +619,12 @@ impl Story {
             assert!(self.judge.is_paid(id));
         }
     }
+}
+
+/// The spare key takes the seat.
+fn revoke(config: &mut Config, stolen: PublicKey) {
+    for member in config.members.iter_mut().filter(|it| it.key == stolen) {
+        member.key = key(SPARE).public_key();
+    }
+    config.revoke(stolen);
 }

@@ -34,7 +34,13 @@ pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args
         let (answer, is_late) =
             (relay.status(vault, &reference).await, started.elapsed() >= wait.unwrap_or_default());
         match answer {
-            Ok(it) if is_late || matches!(it.state, State::Paid | State::Failed | State::Never) => {
+            Ok(it)
+                if is_late
+                    || matches!(
+                        it.state,
+                        State::Paid | State::Failed | State::Never | State::Unknown
+                    ) =>
+            {
                 break it;
             }
             Err(why) if is_late => return Err(why),
@@ -46,6 +52,9 @@ pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args
     let (code, summary) = match status.state {
         State::Paid => return Ok(()),
         State::Failed | State::Never => (NOT_PAID, "it has ended without paying"),
+        State::Unknown => {
+            (exit::UNKNOWN, "look at the vault's account on the chain before you pay it again")
+        }
         State::Unsigned | State::Signed | State::Mined => {
             (exit::UNKNOWN, "it is not known to be paid, and may still be")
         }

@@ -12,6 +12,7 @@ mod keys;
 mod monitoring;
 mod mounts;
 mod orders;
+mod prometheus;
 mod readiness;
 mod reload;
 mod removal;

@@ -181,6 +181,11 @@ fn a_retry_does_not_reopen_a_stopped_payment() {
     desk.exits(3, &format!("quorate decision withdraw v0 {id} -y -k c.key"), "");
     desk.exits(0, "quorate decision stop v0 --reference w-1 -y -k c.key", "is withdrawn");
     desk.exits(8, &format!("{PAY} --reference w-1 -y"), "c stopped it");
+    let late = "quorate decision stop v0 -y -k risk.key --reference";
+    desk.exits(3, &format!("{late} w-1"), "c has already stopped it, so it keeps its reference");
+    let withdrawn = desk.id(&format!("{PAY} --reference w-0"));
+    desk.ok(&format!("quorate decision withdraw v0 {withdrawn} -y -k bot.key"));
+    desk.exits(3, &format!("{late} w-0"), "its opener withdrew it, so its reference can be used");
     desk.exits(3, &format!("{} --reference w-1 -y", PAY.replace("20 ETH", "2 ETH")), "reference");
     desk.exits(3, &format!("quorate decision approve v0 {id} -y -k gate.key"), "withdrawn");
     desk.exits(0, "quorate decision list v0 --all", "stopped");

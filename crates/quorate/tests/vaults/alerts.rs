@@ -1,28 +1,38 @@
 //! The example alerts for the programs around a cluster.
 
-use crate::rig::{Rig, start};
+use crate::prometheus::{Prometheus, metrics_in_alerts};
+use crate::rig::{Rig, start, until};
 
 #[test]
-fn the_alerts_of_the_daemons_name_only_metrics_that_exist() {
+fn prometheus_scrapes_the_daemons_and_alerts() {
     let mut rig = Rig::new(1, "");
     rig.start_relay("");
     let (listen, genesis) = ("--listen 127.0.0.1:0", rig.vaults[0].epoch.genesis());
     let executor = format!(
         "quorate executor --committee v0 --genesis {genesis} --state pay.db --from-now {listen} -- true"
     );
-    let _running = [
+    let running = [
         start(&rig.desk, "signer", &format!("quorate signer {listen} -- echo abstain")),
         start(&rig.desk, "executor", &executor),
     ];
-    let scrape =
-        |name| rig.desk.ok(&format!("curl -s {}/metrics", rig.await_line(name, "metrics are at ")));
-    let served = ["signer", "executor", "relay"].map(scrape).concat();
-    let alerts = include_str!("../../../../deploy/alerts.yml")
-        .split_once("- name: quorate-daemons")
-        .unwrap()
-        .1;
-    let words = alerts.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
-    for name in words.filter(|it| it.starts_with("quorate_")) {
-        assert!(served.contains(&format!("# TYPE {name} ")), "{name} is not in:\n{served}");
+    let urls = ["signer", "executor", "relay"].map(|it| rig.await_line(it, "metrics are at "));
+    let targets = urls.each_ref().map(|it| &it["http://".len()..]);
+    let prometheus = Prometheus::start(&rig.desk.path(""), "quorate-daemons", &targets);
+    let wait = |what: &str, is_so: &dyn Fn() -> bool| {
+        until(what, || is_so().then_some(()).ok_or(String::new()));
+    };
+    for name in metrics_in_alerts("quorate-daemons") {
+        wait(name, &|| prometheus.has_data(name));
     }
+    // No node is scraped here.
+    wait("calm", &|| !prometheus.has_data(r#"ALERTS{alertname!="QuorateFleetDown"}"#));
+
+    rig.gate = None;
+    wait("the gate's alert", &|| prometheus.is_firing("RelayUnhealthy"));
+    rig.desk.ok("quorate cluster down --dir net");
+    for name in ["SignerUnhealthy", "ExecutorUnhealthy"] {
+        wait(name, &|| prometheus.is_firing(name));
+    }
+    drop(running);
+    wait("the alert for the dead", &|| prometheus.is_firing("DaemonDown"));
 }

@@ -1,6 +1,7 @@
 //! The gate and the relay are killed, lose the record, and are given bad input.
 
 use crate::rig::{ETH, Rig, until, with_tools};
+use quorate_protocol::Choice;
 use quorate_relay::status::{State, Status};
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
@@ -58,7 +59,8 @@ fn an_old_record_is_refused_and_a_new_one_trusts_no_limit() {
     rig.open("w-2", "1 ETH");
     rig.await_status("w-2", "the gate's record is new");
     // The new record must not vouch that what the old one paid is unpaid.
-    assert_eq!(rig.await_status("w-1", "opened before the gate's record was made"), 6);
+    assert_eq!(rig.await_status("w-1", "is unknown to the gate, and may have been paid"), 6);
+    rig.desk.exits(6, &format!("{} --wait 1h --json", rig.payment("w-1")), r#""unknown""#);
     assert_eq!(rig.mined(), 1);
 }
 
@@ -67,7 +69,7 @@ fn a_freeze_holds_a_transfer_and_a_stop_while_no_relay_runs_is_vouched_for() {
     let mut rig = Rig::new(1, "");
     rig.open("w-1", "1 ETH");
     rig.open_all("slow", [(0, "w-2".into(), "2 ETH")]);
-    rig.stop("w-2");
+    rig.vote("w-2", Choice::Withdraw);
     rig.desk.json("quorate rotation propose v0 --freeze --approve");
     rig.start_relay("--confirmations 1");
     assert_eq!(rig.await_status("w-1", "the committee is frozen"), 6);
@@ -90,6 +92,17 @@ fn a_freeze_holds_a_transfer_and_a_stop_while_no_relay_runs_is_vouched_for() {
     for voucher in [None, paid.voucher.clone(), never.voucher, forged] {
         assert!(Status { state: State::Never, voucher, ..paid.clone() }.verify(chain).is_err());
     }
+}
+
+#[test]
+fn the_log_tells_of_a_hold_that_began_before_the_people_had_approved() {
+    let mut rig = Rig::new(1, "");
+    rig.open_all("manned", [(0, "w-1".into(), "1 ETH")]);
+    rig.desk.json("quorate rotation propose v0 --freeze --approve");
+    rig.start_relay("");
+    rig.await_status("w-1", "the committee is frozen");
+    rig.vote("w-1", Choice::Approve);
+    assert!(rig.await_line("relay", "w-1 held: ").contains("the committee is frozen"));
 }
 
 #[test]

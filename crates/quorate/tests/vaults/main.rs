@@ -6,6 +6,7 @@ mod audits;
 mod desk;
 mod faults;
 mod manual;
-mod rate;
+#[path = "../cluster/prometheus.rs"]
+mod prometheus;
 mod rig;
 mod transfers;

@@ -27,6 +27,7 @@ assets.ETH = { decimals = 18 }
 assets.USDC = { token = "0x7777777777777777777777777777777777777777", decimals = 6 }
 addresses.Acme = "0xaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa"
 tiers.small = { up_to = ["200 ETH", "2000 USDC"] }
+tiers.manned = { up_to = ["200 ETH"] }
 tiers.slow = { up_to = ["200 ETH"], wait = "1h" }
 "#;
 
@@ -72,7 +73,9 @@ impl Rig {
         );
         (members[1].weight, members[2].weight, members[2].may_open) = (0, 0, false);
         let config = Config {
-            rules: ["small=1 of gate", "slow=1 of gate"].map(|it| it.parse().unwrap()).into(),
+            rules: ["small=1 of gate", "slow=1 of gate", "manned=1 of ann; 1 of gate"]
+                .map(|it| it.parse().unwrap())
+                .into(),
             policy: Some(Policy::hash_of(POLICY)),
             stoppers: vec![members[0].name],
             ..Config::new(members, 0)
@@ -188,8 +191,8 @@ impl Rig {
         self.open_all("small", [(0, reference.into(), amount)]);
     }
 
-    /// Ann stops a decision of `v0`.
-    pub fn stop(&self, reference: &str) {
+    /// Ann votes on a decision of `v0`. Her withdrawal stops it.
+    pub fn vote(&self, reference: &str, choice: Choice) {
         let ann =
             quorate_keys::read_secret_key(self.desk.path("ann.key"), quorate_keys::no_passphrase)
                 .unwrap();
@@ -201,10 +204,7 @@ impl Rig {
                 .await
                 .unwrap()
                 .id;
-            self.client
-                .vote(Vote::sign(Subject::Decision, epoch, id, Choice::Withdraw, &ann))
-                .await
-                .unwrap();
+            self.client.vote(Vote::sign(Subject::Decision, epoch, id, choice, &ann)).await.unwrap();
         });
     }
 

@@ -1,6 +1,6 @@
 //! What becomes of transfers on a chain that is slow, drops them, undoes them or refuses them.
 
-use crate::rig::{ETH, Rig, TOKEN, until};
+use crate::rig::{ETH, POLICY, Rig, TOKEN, until};
 use serde_json::json;
 
 /// A token with `balanceOf` and `transfer` alone. An account's balance is in the slot of its address.
@@ -105,4 +105,30 @@ fn a_transfer_that_cannot_be_mined_is_not_signed_and_holds_up_no_other() {
     rig.rpc("anvil_mine", json!([20]));
     assert_eq!(rig.await_status("large", "is paid by"), 0);
     assert_eq!(rig.received(None), 151 * ETH);
+}
+
+#[test]
+fn a_vote_for_a_higher_fee_frees_a_vault_whose_transaction_is_too_cheap() {
+    let mut rig = Rig::new(1, "--no-mining");
+    rig.start_relay("--confirmations 1 --raise-after 1s");
+    rig.open("w-1", "20 ETH");
+    rig.await_line("relay", "w-1 signed ");
+    // Its cap is 100 gwei.
+    let mine_dearly = || {
+        rig.rpc("anvil_setNextBlockBaseFeePerGas", json!([format!("{:#x}", 300_000_000_000u64)]));
+        rig.rpc("evm_mine", json!([]));
+    };
+    mine_dearly();
+    rig.await_line("relay", "the live policy has no higher `max_fee`");
+    assert_eq!(rig.mined(), 0);
+
+    rig.desk.write("dearer.toml", POLICY.replace("0.01 ETH", "0.05 ETH"));
+    rig.desk.json("quorate rotation propose v0 --policy dearer.toml --approve");
+    rig.open("w-2", "1 ETH");
+    until("both blocks", || {
+        mine_dearly();
+        (rig.mined() == 2).then_some(()).ok_or(rig.desk.read("relay.log"))
+    });
+    assert_eq!(rig.await_status("w-1", "is paid by"), 0);
+    assert_eq!(rig.received(None), 21 * ETH);
 }

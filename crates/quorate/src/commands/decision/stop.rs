@@ -8,7 +8,7 @@ use crate::signing::Offline;
 use anyhow::{Context, Result};
 use quorate_client::words::list;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Choice, Failure, Name, Reference, Refusal, Subject};
+use quorate_protocol::{Choice, Failure, Id, Name, Reference, Refusal, Subject};
 use quorate_session::signing::Signing;
 use quorate_session::verified::IdPrefix;
 
@@ -43,6 +43,7 @@ pub async fn run(
         }
     };
     let (epoch, opener) = (certificate.epoch.clone(), certificate.open.body.opener);
+    let id = certificate.open.body.id();
     let mut warning = "";
     if offline.signing() == Signing::Now {
         let keys = session.signing_keys()?;
@@ -61,11 +62,19 @@ pub async fn run(
         item.stop = true;
         session.ask_and_send_one(item, warning, &offline).await
     };
-    print_done(session, stop.await.map_err(|why| with_next_step(why, committee))?)
+    match stop.await {
+        Ok(done) => print_done(session, done),
+        Err(why) => Err(with_next_step(why, session, committee, id).await),
+    }
 }
 
 /// A stop that comes too late leaves its user with a payment that may still go out.
-fn with_next_step(why: anyhow::Error, committee: Name) -> anyhow::Error {
+async fn with_next_step(
+    why: anyhow::Error,
+    session: &Session,
+    committee: Name,
+    id: Id,
+) -> anyhow::Error {
     let Some(Failure::Refused(Refusal::DecisionEnded { tally })) = why.downcast_ref() else {
         return why;
     };
@@ -76,7 +85,17 @@ fn with_next_step(why: anyhow::Error, committee: Name) -> anyhow::Error {
         Outcome::Interrupted => {
             "nothing can approve it any more, but it may have been paid before".into()
         }
-        Outcome::Withdrawn => "if its opener withdrew it, its reference can be used again".into(),
+        // It may have been open when it was first read.
+        Outcome::Withdrawn => match session.decision(committee, id).await.map(|it| it.stopper()) {
+            Ok(Some(who)) => {
+                format!("{who} has already stopped it, so it keeps its reference and is never paid")
+            }
+            Ok(None) => "its opener withdrew it, so its reference can be used again".into(),
+            Err(_) => {
+                "`quorate decision show` says whether it was stopped or its opener withdrew it"
+                    .into()
+            }
+        },
         _ => "it will not be paid, but its reference can be used again".into(),
     };
     why.context(next_step)
