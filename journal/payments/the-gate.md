@@ -95,7 +95,7 @@ At first a payment kept the `max_fee` that it was signed under. If gas then beca
 
 The test of this showed another waste. Once a payment's price was at its cap, the gate went on signing higher tips, 39 times or so, until the tip was the whole cap. A node that has the old transaction takes none of those. The relay's log also told of the cap only after the last of them. A raise must now lift the price too.
 
-The thief's two policies now have different caps, and its judge counts each difference in the windows. `gate-raises-a-cap-for-free` and `gate-raises-a-cap-past-a-limit` are the planted bugs.
+The thief's two policies now have different caps, and its judge counts each difference in the windows. `gate-raises-a-cap-for-free` and `gate-raises-a-cap-past-a-limit` are the planted bugs. Random steps seldom fill a window just before a raise, and the judge at first missed the second bug in 64 seeds. With a tactic that pays under the low cap, fills the window and then raises, they fall at seeds 9 and 18.
 
 ## The seeded thief
 
