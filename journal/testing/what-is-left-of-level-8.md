@@ -32,11 +32,10 @@ No work on speed has begun, since the rows above come first. That leaves the pat
 
 Both are built, and each entry ends with what it leaves: [the gate](../payments/the-gate.md), [policies and stoppers](../rules/policies-and-stoppers.md), [slow keys](../clients/slow-keys.md) and [the shelf](../storage/the-shelf.md).
 
-- Nobody but their authors has tried the gate, the page's new jobs or the shelf on real processes, and nobody has redone the 200 vaults from the manual. Stoppers and policies [have been tried](copies-stops-and-keepers-on-real-processes.md).
+- Nobody but their authors has tried the page's new jobs or the shelf on real processes. [The gate with 200 vaults](two-hundred-vaults.md) has been tried, and so have [stoppers and policies](copies-stops-and-keepers-on-real-processes.md).
 - The shelf's cost at the peak has not been measured on a quiet machine, and neither has the gate's rate.
 - In one pair of runs on a busy machine with a window of 10 s, a shelf cost 42% more CPU, where the goal is 5%.
 - Vouchers have no test vector, and no verifier in Python or TypeScript.
-- No second reader has seen the two tests of alerts that now check only the nodes' metrics, or the gate's thief test, which now sends a revoked key's vote once.
 - The new process tests of V20 and V24 in Python and TypeScript have not run 20 times.
 
 ## Speed against 0.9.0
