@@ -9,7 +9,7 @@ use quorate_protocol::stored::{Unreadable, append};
 
 pub(super) fn encode_batch(batch: &Batch, to: &mut Vec<u8>) {
     append(&batch.opens.len(), to);
-    v6::encode_batch(batch, to);
+    v6::encode_batch(batch, super::FORMAT, to);
 }
 
 pub(super) fn decode_batch(bytes: &[u8]) -> Result<(Batch, &[u8]), Unreadable> {
