@@ -32,6 +32,8 @@ const EXPECTED: &[(&str, &str)] = &[
     ("dates", "early Loss Restart Retention"),
     ("readers", "losses withheld"),
     ("runs", "wrong_clocks_at_losses replaced_leaders_woken bare_majorities unmounted_shards"),
+    ("modes", "excusing"),
+    ("runs", "power_cuts_without_an_excused_node excused_nodes_overruled"),
     ("verdicts", "Own Empty Older Another"),
     ("late_orders", "void finished"),
     ("upsets", "Restart Loss FleetLoss Clocks SplitClocks"),

@@ -1,5 +1,6 @@
 //! A node is away until it is excused, and the power then fails. The fleet must serve without that node, and show
 //! every epoch that it has reported, even if the node was back for the last one.
+//! Or all other disks go back while that node runs on, and it must then stop no live node.
 
 use super::loner::{Loner, is_execution};
 use super::sleepers::group_of;
@@ -32,6 +33,33 @@ fn await_status(
 fn serves(fleet: &FleetView) -> bool {
     let serving = fleet.reports.iter().flat_map(|it| &it.replicas).filter(|it| it.serving);
     serving.count() == fleet.network.shards.len()
+}
+
+/// The absentee is back for a time with many sweeps, and is cut off again. The others abandon that time.
+fn go_back_without(world: &mut World, absentee: NodeId, others: &[NodeId]) {
+    // A removed node that ran on would bring that time back.
+    world.ids().filter(|id| *id != absentee && !others.contains(id)).for_each(|id| world.kill(id));
+    let old = Vec::from_iter(others.iter().map(|id| world.machine(*id).disk.snapshot()));
+    world.cuts.clear();
+    for _ in 0..3 {
+        others.iter().for_each(|id| world.kill(*id));
+        others.iter().for_each(|id| world.start(*id));
+        await_status(world, others[0], super::is_healthy).expect("the fleet restarts");
+    }
+    world.isolate(&[absentee]);
+    for (id, old) in others.iter().zip(&old) {
+        world.kill(*id);
+        world.machine(*id).disk.restore(old);
+    }
+    world.drop_frames();
+    others.iter().for_each(|id| world.start(*id));
+    let has_gone_on = |it: &FleetView| serves(it) && it.reports.iter().all(|it| it.witness_sure);
+    await_status(world, others[0], has_gone_on).expect("it goes on without the excused node");
+    world.sleep(5000);
+    world.cuts.clear();
+    world.sleep(20_000);
+    assert!(others.iter().all(|id| world.is_up(*id)), "an excused node has stopped a live one");
+    assert!(!world.is_up(absentee), "an excused node runs on in another timeline");
 }
 
 impl Run {
@@ -68,6 +96,12 @@ impl Run {
             return true;
         }
         loner.rotate(world);
+        if is_only_cut_off && world.rng.random_bool(0.4) {
+            go_back_without(world, absentee, &nodes);
+            loner.rotate(world);
+            self.load.client.summary.add("runs", "excused_nodes_overruled", 1);
+            return true;
+        }
         let Some((leader, voters)) = group_of(world, shard, &nodes) else { return true };
         nodes.sort_by_key(|id| (*id != leader, !voters.contains(id)));
         let lost = &nodes[..pick(&mut world.rng, &[0, (size - 1) / 2, (size - 1) / 2])];
