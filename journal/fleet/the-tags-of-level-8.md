@@ -35,7 +35,9 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | Ledger record | 15 | `Outcomes` | The log's first entry of level 8 |
 | Ledger record | 16 | `Salvaged` | The log's first entry of level 8 |
 | Ledger record | 17 | `Excused` | `EXCUSED_WITNESSES` |
-| A shard's command | The last | `RecordHolds`, `RecordOutcomes`, `Searched`, `Shelved` | As their records |
+| A message between witnesses | The last | `Overruling`, `Return` | An `Excused` record |
+| `FleetView` in the proto | 13 | `excused` | |
+| A shard's command | The last | `RecordHolds`, `RecordOutcomes`, `Searched`, `Shelved`, `Excuse` | As their records |
 | `Reply`, between nodes | The last | `InHold` | The log's first entry of level 8 |
 | A piece of a salvage | The last | `Witnessed::Hold`, `Witnessed::EveryHold` | `RECORDED_HOLDS` |
 | `v8::Added` | In this order | `holds`, `recording`, `event_hashes`, `deferred`, `unsearched`, `shelving`, `opens`, `is_given_up` | |
