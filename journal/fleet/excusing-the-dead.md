@@ -59,14 +59,14 @@ These are from a test build on a busy machine.
 
 | Check | Result |
 |---|---|
-| `excuse_model.rs`, with write-offs, a growth, a shrinking and two ballots | Safe in 574,000 states, and in 1,073,680 with three records. Each of its seven rules is needed. Two records under two ballots did not end in 15 minutes |
+| `excuse_model.rs`, with write-offs, a growth, a shrinking and two ballots | Safe in 574,000 states, in 1,073,680 with three records, and in 6,531,505 with two records under two ballots. Each of its seven rules is needed |
 | The witnesses' random fleets, which excuse any nodes among all their other faults | 700 of 700 seeds pass |
-| The simulator, on 300 seeds whose fleet can excuse a node soon | All pass. 48 end in a power cut without an excused node, and 10 in a timeline that abandons one |
+| The simulator, on 300 seeds whose fleet can excuse a node soon | All pass, once the plot switched off a removed node that had brought the abandoned time back in one. 48 end in a power cut without an excused node, and 10 in a timeline that abandons one |
 
 | The rule that is taken out | Random seeds find it | A schedule does |
 |---|---|---|
-| The gate does without the excused | The witnesses' seed 6, and 10 of 120 in the simulator | Yes |
-| So does the return | The witnesses' seed 6 | Yes |
+| The gate does without the excused | The witnesses' seed 3, and 10 of 120 in the simulator | Yes |
+| So does the return | The witnesses' seed 5 | Yes |
 | So do promises | The witnesses' seed 67 | Yes |
 | Only a witnessed excuse counts | The witnesses' seed 4 | Yes |
 | An excused node loses a conflict | 5 of 120 in the simulator | Yes |
