@@ -20,6 +20,10 @@ impl ProposalState {
     fn growth(&self) -> u64 {
         self.next.growth(&self.parent)
     }
+
+    pub(super) fn needed(&self) -> u64 {
+        *self.needed.get_or_init(|| self.next.needed(&self.parent))
+    }
 }
 
 impl ShardState {
@@ -28,7 +32,7 @@ impl ShardState {
         if (vote.subject, vote.choice) != (Subject::Proposal, Choice::Approve) {
             return None;
         }
-        let grows = |it: &ProposalState| it.growth() > 0 || it.next.needed(&it.parent) > 0;
+        let grows = |it: &ProposalState| it.growth() > 0 || it.needed() > 0;
         self.proposal_of(vote.committee, &vote.id).filter(|it| grows(it) && !it.is_waiting())
     }
 

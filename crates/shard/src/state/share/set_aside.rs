@@ -106,7 +106,7 @@ impl ShardState {
         if more + own + MOST_NEEDED_PER_BYTE * self.totals.all.proposal_bytes <= left {
             return Ok(());
         }
-        let promised = self.promised(|it| it.next.needed(&it.parent)).into_iter();
+        let promised = self.promised(|it| it.needed()).into_iter();
         let is_own = |other| founder.is_some_and(|(name, _)| self.founder_of(other) == Some(name));
         let promised = promised.filter(|(other, _)| Some(*other) != slot);
         let promised: u64 = promised.map(|(other, bytes)| bytes << u8::from(is_own(other))).sum();

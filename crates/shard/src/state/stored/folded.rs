@@ -78,6 +78,7 @@ pub(super) fn put_back(saved: &mut Saved) {
                 votes,
                 delay_ms,
                 timer,
+                needed: Default::default(),
             };
             saved.proposals.insert(serial, state.into());
         }
