@@ -79,7 +79,8 @@ impl ShardState {
 
     /// The alarms of open proposals, each with its committee.
     pub fn alarms(&self) -> impl Iterator<Item = (AlarmCause, Name)> {
-        self.saved.proposals.values().flat_map(|proposal| {
+        let delayed = self.totals.delayed.iter().filter_map(|it| self.saved.proposals.get(it));
+        delayed.flat_map(|proposal| {
             proposal.alarms().map(|alarm| (alarm.cause, proposal.parent.committee()))
         })
     }

@@ -123,6 +123,8 @@ pub(super) struct Totals {
     pub executed_bytes: u64,
     /// Every proposal that is [in place](super::places), and some that were.
     pub in_place: BTreeSet<(Slot, Serial)>,
+    /// Every proposal in memory that has a delay. Only those can raise an alarm.
+    pub delayed: Vec<Serial>,
     /// Proposals from here on are not yet charged.
     next_proposal: Serial,
 }
@@ -234,8 +236,11 @@ impl ShardState {
         if from == self.saved.next_proposal {
             return;
         }
-        let new =
-            self.saved.proposals.range(from..).map(|(_, it)| (it.slot, it.proposer, it.bytes()));
+        let new = self.saved.proposals.range(from..);
+        self.totals
+            .delayed
+            .extend(new.clone().filter_map(|(serial, it)| it.delay_ms.and(Some(serial))));
+        let new = new.map(|(_, it)| (it.slot, it.proposer, it.bytes()));
         for (slot, proposer, bytes) in Vec::from_iter(new) {
             *self.totals.by_proposer.entry(proposer).or_default() += bytes;
             self.charge(slot, |it| it.proposal_bytes += bytes);
