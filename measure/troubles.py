@@ -2,7 +2,8 @@
 
     python measure/troubles.py target/release/quorate rivals starve overload --seeds 1 2 3
 
-    rivals, newcomers   those workloads, with the storm moved to second 6
+    rivals, newcomers,  those workloads, with the storm moved to second 6
+    waves
     kill, wipe, pause,  the peak. The node that leads most is struck at second 6, and healed at 9
     isolate
     starve, slow-disk   the peak. From second 6 to 11 the busiest node runs for 5 ms in every 25,
@@ -36,7 +37,7 @@ from recorder import Recorder
 
 TROUBLE_S, END_S, LEAD_S = 6, 15, 6
 OVERLOAD_FROM_S, OVERLOAD_END_S = 10, 28
-STORMS = ("rivals", "newcomers")
+STORMS = ("rivals", "newcomers", "waves")
 OVERLOADS = ("overload", "shed")
 SLOW_SYNCS = """
 #include <stdio.h>
