@@ -5,7 +5,7 @@
 use super::Wire;
 use crate::pb;
 use prost::Message;
-use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
+use prost::encoding::{WireType, encode_varint, encoded_len_varint};
 use quorate_protocol::stream::{Ending, Invitation, Notice, Outcomes, Proof};
 use quorate_protocol::{Endorsement, NodeId, Open, Signed, Terms};
 
@@ -24,6 +24,18 @@ pub fn encode_notice(notice: &Notice) -> Vec<u8> {
         to.number(5, *opened_ms);
     });
     bytes
+}
+
+/// Appends an encoded `Notice` to a `NoticeBatch`.
+#[inline]
+pub fn batch_notice(notice: &[u8], to: &mut Vec<u8>) {
+    Fields(to).bytes(1, notice);
+}
+
+/// How many bytes [`batch_notice`] appends.
+#[inline]
+pub fn batched_notice_bytes(notice: &[u8]) -> usize {
+    1 + encoded_len_varint(notice.len() as u64) + notice.len()
 }
 
 /// Appends a `Response` of a batch.
@@ -46,21 +58,35 @@ pub(crate) fn write_outcomes(tag: u32, served_by: NodeId, page: &Outcomes, to: &
 struct Fields<'a>(&'a mut Vec<u8>);
 
 impl Fields<'_> {
-    #[inline]
-    fn number(&mut self, field: u32, value: u64) {
-        if value != 0 {
-            encode_key(field, WireType::Varint, self.0);
-            encode_varint(value, self.0);
+    /// Most are of one byte, and known when this is compiled.
+    #[inline(always)]
+    fn varint(&mut self, value: u64) {
+        match value {
+            ..128 => self.0.push(value as u8),
+            _ => encode_varint(value, self.0),
         }
     }
 
-    #[inline]
-    fn head(&mut self, field: u32, length: usize) {
-        encode_key(field, WireType::LengthDelimited, self.0);
-        encode_varint(length as u64, self.0);
+    #[inline(always)]
+    fn key(&mut self, field: u32, kind: WireType) {
+        self.varint((field << 3 | kind as u32).into());
     }
 
-    #[inline]
+    #[inline(always)]
+    fn number(&mut self, field: u32, value: u64) {
+        if value != 0 {
+            self.key(field, WireType::Varint);
+            self.varint(value);
+        }
+    }
+
+    #[inline(always)]
+    fn head(&mut self, field: u32, length: usize) {
+        self.key(field, WireType::LengthDelimited);
+        self.varint(length as u64);
+    }
+
+    #[inline(always)]
     fn bytes(&mut self, field: u32, value: &[u8]) {
         self.head(field, value.len());
         self.0.extend_from_slice(value);
@@ -68,7 +94,8 @@ impl Fields<'_> {
 
     /// Leaves two bytes for the length, and moves the message if that was wrong.
     fn message(&mut self, field: u32, write: impl FnOnce(&mut Self)) {
-        self.head(field, 128);
+        self.key(field, WireType::LengthDelimited);
+        self.0.extend_from_slice(&[0; 2]);
         let start = self.0.len();
         write(self);
         let length = (self.0.len() - start) as u64;
@@ -80,15 +107,23 @@ impl Fields<'_> {
         }
     }
 
+    /// The same for one that never has 128 bytes.
+    fn short_message(&mut self, field: u32, write: impl FnOnce(&mut Self)) {
+        self.head(field, 0);
+        let start = self.0.len();
+        write(self);
+        self.0[start - 1] = i8::try_from(self.0.len() - start).expect("it is short") as u8;
+    }
+
     fn open(&mut self, field: u32, Signed { body, signature }: &Signed<Open>) {
         let Open { committee, genesis, opener, terms, payload, reference, rule } = body;
         let Terms { generation, generation_id, nonce, submit_by_ms, deadline_ms } = *terms;
         self.message(field, |to| {
             to.message(1, |to| {
-                to.bytes(1, committee.as_str().as_bytes());
+                to.bytes(1, committee.as_bytes());
                 to.bytes(2, &genesis.0);
                 to.bytes(3, opener.as_bytes());
-                to.message(4, |to| {
+                to.short_message(4, |to| {
                     to.number(1, generation.into());
                     to.bytes(2, &nonce.0);
                     to.number(3, submit_by_ms);
@@ -105,18 +140,29 @@ impl Fields<'_> {
 
     fn endorsements(&mut self, field: u32, all: &[Endorsement]) {
         for Endorsement { key, signature } in all {
-            let length = signature.as_bytes().len();
-            self.head(field, 3 + key.as_bytes().len() + encoded_len_varint(length as u64) + length);
-            self.bytes(1, key.as_bytes());
-            self.bytes(2, signature.as_bytes());
+            match (key.as_bytes(), signature.as_bytes()) {
+                // With the usual lengths known, the copies need no calls.
+                (key, signature) if (key.len(), signature.len()) == (32, 64) => {
+                    self.endorsement(field, &key[..32], &signature[..64])
+                }
+                (key, signature) => self.endorsement(field, key, signature),
+            }
         }
+    }
+
+    #[inline(always)]
+    fn endorsement(&mut self, field: u32, key: &[u8], signature: &[u8]) {
+        let length = signature.len();
+        self.head(field, 3 + key.len() + encoded_len_varint(length as u64) + length);
+        self.bytes(1, key);
+        self.bytes(2, signature);
     }
 
     fn ending(&mut self, field: u32, ending: &Ending) {
         let Ending { number, committee, id, tally, opened_ms, proof } = ending;
         self.message(field, |to| {
             to.number(1, *number);
-            to.bytes(2, committee.as_str().as_bytes());
+            to.bytes(2, committee.as_bytes());
             to.bytes(3, &id.0);
             prost::encoding::message::encode(4, &Wire::<pb::Tally>::to_wire(tally), to.0);
             to.number(5, *opened_ms);

@@ -93,11 +93,16 @@ impl Messages {
 }
 
 pub(super) fn encode(message: &impl Message) -> Bytes {
-    let length = message.encoded_len();
+    write(message.encoded_len(), |to| message.encode_raw(to))
+}
+
+/// `message` appends exactly `length` bytes.
+pub(super) fn write(length: usize, message: impl FnOnce(&mut Vec<u8>)) -> Bytes {
     let mut bytes = Vec::with_capacity(HEAD_BYTES + length);
     bytes.put_u8(0);
     bytes.put_u32(length as u32);
-    message.encode_raw(&mut bytes);
+    message(&mut bytes);
+    debug_assert_eq!(bytes.len(), HEAD_BYTES + length);
     bytes.into()
 }
 

@@ -6,7 +6,7 @@ mod health;
 
 use crate::body::{self, Unread};
 use crate::credential::Grant;
-use crate::inbox::{Form, Inboxes};
+use crate::inbox::{Batch, Form, Inboxes};
 use crate::intake::Intake;
 use crate::meter::Meter;
 use crate::metrics::Gauges;
@@ -19,7 +19,7 @@ use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Limited};
 use prost::Message;
 use quorate_api::{
-    MAX_MESSAGE_BYTES, Wire, code, decode_inbox_query, decode_request, grpc_code, pb,
+    MAX_MESSAGE_BYTES, Wire, batch_notice, batched_notice_bytes, code, decode_inbox_query, decode_request, grpc_code, pb,
 };
 use quorate_protocol::{Failure, Unknown};
 use std::sync::Arc;
@@ -136,8 +136,10 @@ impl Services {
         let keys = Wire::from_wire(keys);
         let keys = keys.map_err(|why| Status::invalid_argument(format!("keys: {why}")))?;
         let batches = self.inboxes.follow(grant, keys, shards, Form::Protobuf, rejoin);
-        let encode = |batch: Result<_, Unknown>| {
-            Ok(framing::encode(&pb::NoticeBatch { notices: batch.map_err(status)? }))
+        let encode = |batch: Result<Batch, Unknown>| {
+            let batch = batch.map_err(status)?;
+            let length = batch.notices().map(|it| batched_notice_bytes(it)).sum();
+            Ok(framing::write(length, |to| batch.notices().for_each(|it| batch_notice(it, to))))
         };
         Ok(framing::respond(batches.await.map_err(status)?.map(encode)))
     }

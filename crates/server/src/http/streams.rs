@@ -4,7 +4,7 @@ use super::body::parse_parameters;
 use super::problem::Problem;
 use super::{App, Caller};
 use crate::credential::Grant;
-use crate::inbox::Form;
+use crate::inbox::{Batch, Form};
 use crate::intake::Intake;
 use crate::limits::footprint;
 use crate::unaware::Awareness;
@@ -155,7 +155,8 @@ pub(super) async fn inbox(
     let keys = parse_list("keys", &keys, |key| Ok(key.parse()?))?;
     Ok(match app.inboxes.follow(&grant, keys, Vec::new(), Form::Events, rejoin).await {
         Ok(batches) => respond(batches.map(|batch| {
-            batch.map_or_else(|why| failure_event(&why.into(), None), |it| it.concat())
+            let events = |it: Batch| Vec::from_iter(it.notices().map(|it| &it[..])).concat();
+            batch.map_or_else(|why| failure_event(&why.into(), None), events)
         })),
         Err(failure) => turn_away_at(&headers, None, failure),
     })

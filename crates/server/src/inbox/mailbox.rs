@@ -5,8 +5,7 @@
 //! what is [`Owed`], and asks the shard for it as the stream is read. Only an alarm is always
 //! kept, since its proposal may have ended by then.
 
-use super::letter::{Draft, Form, Label, Letter};
-use bytes::Bytes;
+use super::letter::{Batch, Draft, Form, Label, Letter};
 use foldhash::HashMap;
 use quorate_planted::planted;
 use quorate_protocol::stream::{Notice, Owed, Stretch};
@@ -269,22 +268,20 @@ impl Mailbox {
         self.forget_if_settled(shard);
     }
 
-    pub fn take_batch(&mut self) -> Vec<Bytes> {
-        let mut alarm_bytes = 0;
-        let mut send = |letter: &Letter| {
-            alarm_bytes += if letter.is_alarm { letter.bytes.len() } else { 0 };
-            letter.bytes.clone()
-        };
-        let mut batch = Vec::from_iter(self.in_order.drain(..).map(|letter| send(&letter)));
-        let mut bytes: usize = batch.iter().map(Bytes::len).sum();
+    pub fn take_batch(&mut self) -> Batch {
+        let mut letters = Vec::from_iter(self.in_order.drain(..));
+        // If any were in order, all were.
+        let (mut bytes, mut alarm_bytes) =
+            if letters.is_empty() { (0, 0) } else { (self.letter_bytes, self.alarm_bytes) };
         while let Some(committee) = self.turns.pop_front_if(|_| bytes < BATCH_BYTES) {
             let lane = self.lanes.get_mut(&committee).expect("it has a turn");
             lane.credit = TURN_BYTES.min(lane.credit + TURN_BYTES);
             while let Some(letter) = lane.letters.pop_front_if(|_| lane.credit > 0) {
                 lane.credit -= letter.bytes.len() as isize;
                 bytes += letter.bytes.len();
-                batch.push(send(&letter));
+                alarm_bytes += if letter.is_alarm { letter.bytes.len() } else { 0 };
                 let serial = letter.label.owed.decisions;
+                letters.push(letter);
                 if lane.start_ends_at.take_if(|end| serial >= Some(*end)).is_some() {
                     self.start.count_lane();
                 }
@@ -295,12 +292,12 @@ impl Mailbox {
         self.letter_bytes -= bytes;
         self.alarm_bytes -= alarm_bytes;
         let missed = std::mem::take(&mut self.missed).into_iter();
-        batch.splice(..0, missed.map(|shard| self.form.encode(&Notice::Missed { shard })));
-        if self.start == Start::Lanes(0) {
+        let missed = missed.map(|shard| self.form.encode(&Notice::Missed { shard })).collect();
+        let caught_up = (self.start == Start::Lanes(0)).then(|| {
             self.start = Start::Told;
-            batch.push(self.form.encode(&Notice::CaughtUp {}));
-        }
-        batch
+            self.form.encode(&Notice::CaughtUp {})
+        });
+        Batch { missed, letters, caught_up }
     }
 
     fn close_if_done(&mut self, committee: Name) {

@@ -1,9 +1,8 @@
 //! The streams of one credential: who follows which key, who is to be woken, and what they all hold.
 
-use super::letter::{Draft, Form};
+use super::letter::{Batch, Draft, Form};
 use super::mailbox::{Mailbox, WINDOW_BYTES};
 use super::turn::{Claimant, Ticket, Turn};
-use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_crypto::PublicKey;
 use quorate_protocol::stream::{BacklogQuery, MAX_INBOX_KEYS, Stretch};
@@ -421,7 +420,7 @@ impl Mailboxes {
         &mut self,
         id: StreamId,
         cx: &Context<'_>,
-    ) -> Poll<Option<Result<Vec<Bytes>, Unknown>>> {
+    ) -> Poll<Option<Result<Batch, Unknown>>> {
         let Some(stream) = self.by_id.get_mut(&id) else { return Poll::Ready(None) };
         if let Some(reason) = stream.ended {
             self.close(id);
@@ -492,7 +491,7 @@ mod tests {
             answer(shard, &mailboxes.queries(shard), &mut mailboxes);
         }
         let Poll::Ready(Some(Ok(batch))) = mailboxes.poll(id, &cx) else { panic!("it has ended") };
-        assert_eq!(batch.len(), SHARDS as usize + 1, "each epoch, and `caught_up`");
+        assert_eq!(batch.notices().count(), SHARDS as usize + 1, "each epoch, and `caught_up`");
         assert_eq!(mailboxes.bytes(), 0);
     }
 }

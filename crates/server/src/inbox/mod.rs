@@ -14,14 +14,13 @@ mod tenant;
 mod tests;
 mod turn;
 
-pub(crate) use letter::Form;
+pub(crate) use letter::{Batch, Form};
 
 use crate::account::Account;
 use crate::credential::Grant;
 use crate::intake::Intake;
 use crate::meter::Connection;
 use crate::room::Room;
-use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::{Stream, StreamExt};
 use quorate_crypto::PublicKey;
@@ -62,7 +61,7 @@ impl Inboxes {
         Arc::new(Self { shared, places, tenants: Mutex::default() })
     }
 
-    /// Batches of encoded notices. An empty one is a sign of life, and a failure is the last.
+    /// Batches of encoded notices. A failure is the last.
     /// No `shards` means all. Unless it `may_rejoin` a shard whose news the node has missed, it then ends.
     pub async fn follow(
         &self,
@@ -71,7 +70,7 @@ impl Inboxes {
         mut shards: Vec<ShardId>,
         form: Form,
         may_rejoin: bool,
-    ) -> Result<impl Stream<Item = Result<Vec<Bytes>, Unknown>> + use<>, Failure> {
+    ) -> Result<impl Stream<Item = Result<Batch, Unknown>> + use<>, Failure> {
         if !(1..=MAX_INBOX_KEYS).contains(&keys.len()) {
             return Err(Refusal::invalid(format!("give from 1 to {MAX_INBOX_KEYS} keys")).into());
         }

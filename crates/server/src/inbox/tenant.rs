@@ -4,7 +4,7 @@
 //! its notices come later and in larger batches.
 
 use super::Shared;
-use super::letter::Form;
+use super::letter::{Batch, Form};
 use super::mailboxes::{Mailboxes, StreamId};
 use super::pace::Woken;
 use super::subscriber::{Step, Subscriber};
@@ -12,7 +12,6 @@ use crate::account::{Account, Pool};
 use crate::credential::{Credential, Grant};
 use crate::limits::footprint;
 use crate::throttle::Work;
-use bytes::Bytes;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{Stream, StreamExt};
 use quorate_crypto::PublicKey;
@@ -128,7 +127,7 @@ impl Tenant {
         (shards, count): (Vec<ShardId>, ShardId),
         form: Form,
         may_rejoin: bool,
-    ) -> impl Stream<Item = Result<Vec<Bytes>, Unknown>> {
+    ) -> impl Stream<Item = Result<Batch, Unknown>> {
         let followed = if shards.is_empty() { (0..count).collect() } else { shards.clone() };
         let mut state = self.lock();
         let State { mailboxes, subscribers, new_shards, is_running, .. } = &mut *state;
