@@ -5,7 +5,7 @@
 
 use quorate_crypto::Hash;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::stream::Notice;
+use quorate_protocol::stream::{Carried, Notice};
 use quorate_protocol::{Epoch, EpochNumber, Name, Reply, Request};
 use std::collections::BTreeMap;
 
@@ -55,7 +55,7 @@ impl Chains {
             }
             (_, Reply::Notices(page)) => {
                 for news in &page.news {
-                    if let Some(Notice::Epoch(epoch)) = &news.notice {
+                    if let Carried::Plain(Notice::Epoch(epoch)) = &news.notice {
                         self.show(epoch, now);
                     }
                 }

@@ -5,7 +5,7 @@ use crate::client::Client;
 use quorate_consensus::Role;
 use quorate_observer::Upset;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::stream::{Addressed, Notice, Notices, Subscription, Withheld};
+use quorate_protocol::stream::{Addressed, Carried, Notice, Notices, Subscription, Withheld};
 use quorate_protocol::{
     Answer, Cursor, Failure, Id, Name, Refusal, Reply, Request, ShardId, Subject,
 };
@@ -93,8 +93,17 @@ impl Inbox {
         let before = self.cursor.replace(page.cursor);
         assert!(before <= self.cursor, "the news goes from {before:?} to {:?}", page.cursor);
         for Addressed { committee, notice, .. } in &page.news {
+            let notice = match notice {
+                Carried::Nothing => None,
+                Carried::Plain(notice) => Some(notice.clone()),
+                Carried::Encoded(bytes) => {
+                    client.summary.add("runs", "encoded invitations", 1);
+                    Some(quorate_api::read_notice(bytes.clone()).expect("a leader encoded it"))
+                }
+            };
             match notice {
                 Some(Notice::Decision(invitation)) => {
+                    assert_eq!(invitation.open.body.id(), invitation.id);
                     assert!(self.told.insert(invitation.id), "{} is news twice", invitation.id);
                     self.untold.remove(&invitation.id);
                     client.summary.add("runs", "invitations", 1);

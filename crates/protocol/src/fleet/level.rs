@@ -48,6 +48,9 @@ pub mod since {
     /// Of the logs that were given up the best leads, even from a node that its shard has left.
     pub const LAST_RESORTS: Level = 8;
 
+    /// News of a decision passes between nodes in the bytes that streams are sent.
+    pub const ENCODED_NOTICES: Level = 8;
+
     /// The fleet committee may order that old log entries move to a shelf.
     pub const SHELF: Level = 8;
 

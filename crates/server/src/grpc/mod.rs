@@ -19,7 +19,8 @@ use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Limited};
 use prost::Message;
 use quorate_api::{
-    MAX_MESSAGE_BYTES, Wire, batch_notice, batched_notice_bytes, code, decode_inbox_query, decode_request, grpc_code, pb,
+    MAX_MESSAGE_BYTES, Wire, batch_notice, batched_notice_bytes, code, decode_inbox_query,
+    decode_request, grpc_code, pb,
 };
 use quorate_protocol::{Failure, Unknown};
 use std::sync::Arc;

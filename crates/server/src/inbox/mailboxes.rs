@@ -5,7 +5,7 @@ use super::mailbox::{Mailbox, WINDOW_BYTES};
 use super::turn::{Claimant, Ticket, Turn};
 use foldhash::HashMap;
 use quorate_crypto::PublicKey;
-use quorate_protocol::stream::{BacklogQuery, MAX_INBOX_KEYS, Stretch};
+use quorate_protocol::stream::{BacklogQuery, Carried, MAX_INBOX_KEYS, Stretch};
 use quorate_protocol::{ShardId, Unknown};
 use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -261,7 +261,7 @@ impl Mailboxes {
 
     pub fn post(&mut self, mut draft: Draft, to: &[StreamId]) {
         self.last_post += 1;
-        let mut debt = Draft::new(draft.label, None);
+        let mut debt = Draft::new(draft.label, Carried::Nothing);
         for id in to {
             let Some(stream) = self.by_id.get_mut(id) else { continue };
             if std::mem::replace(&mut stream.last_post, self.last_post) != self.last_post
@@ -416,11 +416,7 @@ impl Mailboxes {
         std::mem::take(&mut self.books.wakers)
     }
 
-    pub fn poll(
-        &mut self,
-        id: StreamId,
-        cx: &Context<'_>,
-    ) -> Poll<Option<Result<Batch, Unknown>>> {
+    pub fn poll(&mut self, id: StreamId, cx: &Context<'_>) -> Poll<Option<Result<Batch, Unknown>>> {
         let Some(stream) = self.by_id.get_mut(&id) else { return Poll::Ready(None) };
         if let Some(reason) = stream.ended {
             self.close(id);
@@ -469,7 +465,7 @@ mod tests {
         let id = mailboxes.open(vec![key], Vec::new(), &shards, Form::Events);
         for shard in 0..SHARDS {
             let label = Label { shard, committee: committee(shard), owed: Owed::EPOCH };
-            mailboxes.post(Draft::new(label, None), &[id]);
+            mailboxes.post(Draft::new(label, Carried::Nothing), &[id]);
             mailboxes.note_joined(id, shard);
         }
         let debts = mailboxes.bytes();

@@ -43,7 +43,14 @@ impl Node {
     fn read(&mut self) -> Option<Vec<Notice>> {
         let polled = self.mailboxes.poll(self.id, &Context::from_waker(Waker::noop()));
         let Poll::Ready(batch) = polled else { return Some(Vec::new()) };
-        Some(batch?.ok()?.notices().cloned().map(|it| quorate_api::read_notice(it).unwrap()).collect())
+        Some(
+            batch?
+                .ok()?
+                .notices()
+                .cloned()
+                .map(|it| quorate_api::read_notice(it).unwrap())
+                .collect(),
+        )
     }
 }
 

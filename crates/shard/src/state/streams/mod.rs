@@ -105,7 +105,7 @@ impl Unfinished {
         match &self.page {
             Page::Feed(page) => page.finish(cache, archive),
             Page::Located(page) => page.finish(&mut cache.windows, archive),
-            Page::Inbox(page) => page.finish(|it: &Decision, captured: &Epoch| {
+            Page::Inbox(page) => page.finish(None, |it: &Decision, captured: &Epoch| {
                 match cache.evidence.open_of(it, captured, archive) {
                     Err(Failure::Refused(Refusal::Interrupted)) => Ok(None),
                     open => Ok(Some(inbox::invite(it, captured, open?))),
