@@ -4,6 +4,7 @@
 //! byte keeps a whole read buffer alive and 9,000 small frames end the connection. Here they are moved at once to an
 //! [`Inlet`], which is charged, and the client may send more only as the call takes from that.
 
+use crate::gather::Gathering;
 use crate::listener::{CALLS_PER_CONNECTION, IDLE_TIMEOUT, MAX_HEAD_BYTES};
 use crate::meter::{Held, Meter, READ_BYTES};
 use axum::body::{Body, HttpBody};
@@ -16,6 +17,7 @@ use h2::server::{Builder, SendResponse};
 use h2::{FlowControl, Ping, PingPong, Reason, RecvStream, SendStream};
 use http_body_util::BodyExt;
 use std::future::poll_fn;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker, ready};
 use std::{convert::Infallible, pin::pin, time::Duration};
@@ -40,6 +42,7 @@ pub(crate) async fn serve<F: Future<Output = Response<Body>>>(
     closing: impl Future<Output = ()>,
     dispatch: impl Fn(Request<Body>) -> F,
 ) -> Result<(), h2::Error> {
+    let has_gathered = AtomicBool::new(false);
     let mut connection = Builder::new()
         .max_concurrent_streams(MOST_STREAMS)
         // Every call may pass its deadline while the node stands still.
@@ -52,7 +55,7 @@ pub(crate) async fn serve<F: Future<Output = Response<Body>>>(
         .initial_connection_window_size(2 * WINDOW_BYTES)
         // It holds the frames of one read, and no more.
         .data_frame_budget(usize::MAX)
-        .handshake(socket)
+        .handshake(Gathering::new(socket, meter, &has_gathered))
         .await?;
     let pings = connection.ping_pong().expect("nothing else has taken them");
     let (mut closing, mut silent) = (pin!(closing.fuse()), pin!(until_silent(pings)));
@@ -66,6 +69,9 @@ pub(crate) async fn serve<F: Future<Output = Response<Body>>>(
             calls.push(answer(call, reply, meter, &dispatch));
         }
         while let Poll::Ready(Some(_)) = calls.poll_next_unpin(cx) {}
+        if has_gathered.load(Relaxed) {
+            cx.waker().wake_by_ref();
+        }
         silent.poll_unpin(cx).map(Err)
     })
     .await
