@@ -39,6 +39,7 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | `FleetView` in the proto | 13 | `excused` | |
 | A shard's command | The last | `RecordHolds`, `RecordOutcomes`, `Searched`, `Shelved`, `Excuse` | As their records |
 | `Reply`, between nodes | The last | `InHold` | The log's first entry of level 8 |
+| A notice in a page between nodes | 2, in place of the tag of an option | `Carried::Encoded` | `ENCODED_NOTICES` |
 | A piece of a salvage | The last | `Witnessed::Hold`, `Witnessed::EveryHold` | `RECORDED_HOLDS` |
 | `v8::Added` | In this order | `holds`, `recording`, `event_hashes`, `deferred`, `unsearched`, `shelving`, `opens`, `is_given_up` | |
 | A leader's first entry | The last kind of election | `AfterGiveUp` | `LAST_RESORTS` |
