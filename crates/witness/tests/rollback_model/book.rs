@@ -53,6 +53,10 @@ pub struct Item {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Book {
     pub items: [Option<Item>; 3],
+    /// The link is in the ledger, and the epoch before it is still live.
+    pub is_sealed: bool,
+    /// What a link that an election has activated waits for, beside its own record.
+    inherited_gate: u8,
     /// The epoch and generation that precede `ledger`.
     settled: (Epoch, u8),
     pub ledger: Vec<Record>,
@@ -71,8 +75,13 @@ impl Book {
         (1..).zip(&self.ledger).filter_map(|(at, record)| Some((at, pick(*record)?))).last()
     }
 
-    /// With the position of its record.
+    /// The live one, with the position that it waits for.
     pub fn epoch(&self) -> (u8, Epoch) {
+        let (position, epoch) = self.last_link();
+        if self.is_sealed { (0, Epoch::First) } else { (position.max(self.inherited_gate), epoch) }
+    }
+
+    pub fn last_link(&self) -> (u8, Epoch) {
         self.last(|record| if let Record::Link(epoch) = record { Some(epoch) } else { None })
             .unwrap_or((0, self.settled.0))
     }
@@ -95,8 +104,14 @@ impl Book {
         self.term_mark.unwrap_or(self.next_position())
     }
 
-    pub fn elect(&mut self, term: u8) {
+    pub fn elect(&mut self, protocol: &Protocol, term: u8) {
         (self.term, self.term_mark) = (term, None);
+        if self.is_sealed && protocol.has(Guard::ElectionsActivateSeals) {
+            if protocol.has(Guard::InheritedSealsWaitForTheTerm) {
+                (self.inherited_gate, self.owes_mark) = (self.term_gate(), true);
+            }
+            self.activate(protocol);
+        }
     }
 
     pub fn mark(&mut self, expiries_until: u8) {
@@ -144,6 +159,9 @@ impl Book {
     /// Any ending but by a rotation.
     pub fn end(&mut self, protocol: &Protocol, id: usize, outcome: Outcome) {
         let (kind, deadline) = protocol.items[id];
+        if kind != Kind::Decision && self.is_sealed {
+            return self.activate(protocol);
+        }
         let is_leased = deadline <= self.lease_until;
         let if_guarded = |guard, position| if protocol.has(guard) { position } else { 0 };
         let next_mark = |guard| if_guarded(guard, self.next_position());
@@ -167,7 +185,16 @@ impl Book {
     }
 
     pub fn rotate(&mut self, protocol: &Protocol, winner: Option<u8>) {
-        let position = self.append(protocol, Record::Link(Epoch::Second(winner)));
+        self.append(protocol, Record::Link(Epoch::Second(winner)));
+        self.is_sealed = true;
+        if !protocol.seals {
+            self.activate(protocol);
+        }
+    }
+
+    pub fn activate(&mut self, protocol: &Protocol) {
+        self.is_sealed = false;
+        let (position, Epoch::Second(winner)) = self.epoch() else { unreachable!("it was sealed") };
         for ((id, item), (kind, _)) in (0..).zip(&mut self.items).zip(&protocol.items) {
             if let Some(item) = item
                 && *kind != Kind::Decision
@@ -199,6 +226,9 @@ impl Book {
 
     pub fn set_time_back(&mut self, protocol: &Protocol, generation: u8) {
         (self.time, self.lease_until, self.lease_position) = (0, 0, 0);
+        if self.is_sealed {
+            self.activate(protocol);
+        }
         if protocol.has(Guard::SettingTimeBackStartsAGeneration) {
             self.append(protocol, Record::Generation(generation));
         }
@@ -209,6 +239,9 @@ impl Book {
         if protocol.interrupts_all_that_is_open {
             let open = self.items.iter_mut().flatten().filter(|it| it.outcome == Outcome::Open);
             open.for_each(|item| item.outcome = Outcome::Interrupted);
+        }
+        if self.is_sealed {
+            self.activate(protocol);
         }
         self.advance_time(protocol, time);
         if !self.is_behind && self.ledger.starts_with(best) {
@@ -250,6 +283,7 @@ impl Book {
             self.items.iter_mut().for_each(|slot| *slot = slot.filter(|item| item.is_archived));
         }
         (self.ledger, self.is_behind) = (best.into(), false);
+        (self.is_sealed, self.inherited_gate) = (false, 0);
         (self.term_mark, self.owes_mark, self.lease_position) = (None, false, 0);
     }
 
@@ -266,7 +300,8 @@ impl Book {
             .iter_mut()
             .flatten()
             .flat_map(|it| [&mut it.epoch_gate, &mut it.ending_gate]);
-        for position in gates.chain(&mut self.term_mark).chain([&mut self.lease_position]) {
+        let own = [&mut self.lease_position, &mut self.inherited_gate];
+        for position in gates.chain(&mut self.term_mark).chain(own) {
             *position = position.saturating_sub(1);
         }
     }

@@ -54,6 +54,8 @@ enum Guard {
     ArchiveOnlyTheCommitted,
     ArchiveOnlyTheWitnessed,
     ArchiveOnlyPastSubmitBy,
+    ElectionsActivateSeals,
+    InheritedSealsWaitForTheTerm,
     /// Not a step of the protocol, but a limit on what it promises.
     NobodySignsBothWays,
 }
@@ -82,6 +84,8 @@ struct Protocol {
     rolls_back_the_fleet: bool,
     /// A simpler rule: no marks, and a restart of all replicas ends whatever is open.
     interrupts_all_that_is_open: bool,
+    /// A rotation is sealed, and a later entry activates it.
+    seals: bool,
     without: Vec<Guard>,
     excused: Vec<Breach>,
 }
@@ -106,6 +110,7 @@ impl Protocol {
             has_wrong_clocks: true,
             rolls_back_the_fleet: false,
             interrupts_all_that_is_open: false,
+            seals: false,
             without: Vec::new(),
             excused: Vec::new(),
         }
@@ -269,4 +274,16 @@ fn a_whole_fleet_that_is_restored_twice_must_not_repeat_a_generation() {
     assert_eq!(twice.clone().every_breach(), expected);
     let counting = Protocol { without: vec![Guard::GenerationsNeverRepeat], ..twice };
     assert!(counting.every_breach().contains(&Breach::TwoEpochs));
+}
+
+#[test]
+fn a_seal_changes_no_outcome_if_a_new_term_activates_it_and_shows_itself_first() {
+    let sealing = |size: &str| Protocol { seals: true, ..Protocol::new(size) };
+    for size in ["d,1,1,1,0", "w,1,1,1,0", "l,1,1,1,0", "d,0,1,2,0", "d,0,1,1,1"] {
+        assert_eq!(sealing(size).first_breach(1), None, "{size}");
+    }
+    for guard in [Guard::ElectionsActivateSeals, Guard::InheritedSealsWaitForTheTerm] {
+        let protocol = Protocol { without: vec![guard], ..sealing("d,1,1,1,0") };
+        assert_eq!(protocol.first_breach(1), Some(Breach::TwoEpochs), "{guard:?}");
+    }
 }

@@ -11,6 +11,8 @@ pub enum Action {
     End(usize, Outcome),
     /// A proposal that the model does not follow is executed.
     Rotate,
+    /// The entry that makes a sealed epoch the live one. It may come before the link is witnessed.
+    Activate,
     /// An entry that carries a later time.
     Tick,
     /// A mark, which may extend the lease on expiries.
@@ -141,11 +143,13 @@ impl World {
                 let book = &mut self.book;
                 require(book.items[id].is_none_or(|it| it.is_archived) && book.time < SUBMIT_BY)?;
                 require(*self.seen[id].generation.get_or_insert(generation) == generation)?;
-                require(protocol.items[id].0 == Kind::Decision || book.epoch().1 == Epoch::First)?;
+                let may_propose = book.last_link().1 == Epoch::First;
+                require(protocol.items[id].0 == Kind::Decision || may_propose)?;
                 book.open(id);
             }
             Action::End(id, outcome) => {
                 require(self.book.is_open(id))?;
+                require(protocol.items[id].0 == Kind::Decision || !self.book.is_sealed)?;
                 require(protocol.is_signed(id, self.book.items[id]?.epoch, outcome))?;
                 match outcome {
                     Outcome::Executed => self.book.rotate(protocol, Some(id as u8)),
@@ -153,8 +157,12 @@ impl World {
                 }
             }
             Action::Rotate => {
-                require(self.book.epoch().1 == Epoch::First)?;
+                require(self.book.last_link().1 == Epoch::First)?;
                 self.book.rotate(protocol, None);
+            }
+            Action::Activate => {
+                require(self.book.is_sealed)?;
+                self.book.activate(protocol);
             }
             Action::Tick => {
                 let time = self.book.time + 1;
@@ -184,7 +192,7 @@ impl World {
             Action::Failover => {
                 require(self.failovers + u8::from(self.committed.is_some()) < protocol.failovers)?;
                 self.failovers += 1;
-                self.book.elect(self.book.term + 1);
+                self.book.elect(protocol, self.book.term + 1);
             }
             Action::CutOffTheLeader => {
                 require(protocol.has_tails)?;
@@ -223,7 +231,7 @@ impl World {
         require(time >= self.book.time.max(self.clock))?;
         self.restarts += 1;
         // An old disk knows of no later term, and a wrong clock does not help it to a fresh one.
-        self.book.elect(self.book.term + 1);
+        self.book.elect(protocol, self.book.term + 1);
         let leased_until = self.book.lease_until;
         self.book.adopt(protocol, &best, time, self.next_generation(protocol, &best));
         if protocol.has(Guard::OffersAreTakenWhole) {
@@ -273,6 +281,7 @@ impl World {
             |position, guard| require(position <= self.witnesses.witnessed || !protocol.has(guard));
         let (position, generation) = book.generation();
         passes(position, Guard::AnswersWaitForTheGeneration)?;
+        require(protocol.items[id].0 == Kind::Decision || !book.is_sealed)?;
         let Some(item) = book.items[id] else {
             let (position, epoch) = book.epoch();
             passes(position, Guard::AnswersWaitForTheEpoch)?;
@@ -382,7 +391,7 @@ impl Model for Protocol {
             actions.push(Open(id));
             actions.extend(endings.map(|outcome| End(id, outcome)));
         }
-        actions.extend([Rotate, Tick, Checkpoint, SetTimeBack, Witness, Failover]);
+        actions.extend([Rotate, Activate, Tick, Checkpoint, SetTimeBack, Witness, Failover]);
         actions.extend([CutOffTheLeader, BackUpAndOverwrite, BackUp]);
         actions.extend((0..=END_OF_TIME).map(Mark));
         let disks = (0..world.backups.len()).map(Some).chain([None]);
