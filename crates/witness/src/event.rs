@@ -27,8 +27,9 @@ pub enum Effect {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Event {
-    /// This published prefix has passed the gate, and the local copy holds it.
-    Witnessed { shard: ShardId, ballot: Ballot, head: Head },
+    /// This published prefix has passed the gate, and the local copy holds it. Only its `active` part, which
+    /// a sure majority knows to be in force, may be revealed.
+    Witnessed { shard: ShardId, ballot: Ballot, head: Head, active: Head },
     /// A witness has promised a higher ballot than the one published. A true leader sweeps again.
     Outbid { shard: ShardId },
     /// The shard may publish under `ballot`, starting from `best`, which the local copy holds now.

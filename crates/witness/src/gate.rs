@@ -9,6 +9,8 @@
 //!
 //! Below level 8 only the records that open a timeline are announced, and always by a gate of their own.
 
+mod marking;
+
 use quorate_protocol::ShardId;
 use quorate_protocol::ledger::Ballot;
 
@@ -17,6 +19,7 @@ use crate::context::Context;
 use crate::ledger::Stamp;
 use crate::message::Ask;
 use crate::poll::Poll;
+pub(crate) use marking::Marking;
 
 pub(crate) enum Passage {
     Witnessed,

@@ -1,8 +1,8 @@
 //! An exhaustive model of the active mark, which keeps a fallback read from showing a sealed epoch.
 //!
 //! Every record is the next epoch of one committee, so an answer is a length. `model.rs` shows that a witnessed
-//! record outlasts ballots and lost disks, and this model takes that as given. It has five witnesses, of which
-//! a change of the roster may replace two. A restart loses the mark, and the disk too.
+//! record outlasts ballots and lost disks, and this model takes that as given. So it follows only who holds
+//! the record of a change of the roster, which replaces two witnesses. A restart loses that, and the mark.
 
 use stateright::{Checker, Model, Property};
 
@@ -25,9 +25,7 @@ struct Witness {
     /// Whether it is in the old roster, and in the new one.
     seats: [bool; 2],
     is_unsure: bool,
-    /// The head and the mark that the leader has confirmed since its start.
-    goal: Option<(Length, Length)>,
-    held: Length,
+    holds_change: bool,
     mark: Length,
     // The rest is what others remember of it.
     acknowledged_mark: Length,
@@ -78,7 +76,7 @@ enum Action {
     HearMark(usize, Length),
     ReadShard,
     Restart(usize),
-    ConfirmHead(usize),
+    CatchUp(usize),
     StartRead,
     Testify(usize),
     FinishPhase,
@@ -86,6 +84,7 @@ enum Action {
 
 #[derive(Clone, Copy, Debug)]
 struct Fleet {
+    witnesses: usize,
     records: Length,
     restarts: u8,
     reads: u8,
@@ -103,7 +102,12 @@ impl State {
     }
 
     fn has_majority(&self, roster: usize, counts: impl Fn(&Witness) -> bool) -> bool {
-        self.witnesses.iter().filter(|it| it.seats[roster] && counts(it)).count() >= 3
+        let seated = self.witnesses.iter().filter(|it| it.seats[roster]);
+        2 * seated.clone().filter(|it| counts(it)).count() > seated.count()
+    }
+
+    fn holds(&self, witness: &Witness, length: Length) -> bool {
+        witness.holds_change || self.roster_at(length) == 0
     }
 
     fn show(&mut self, length: Length, floor: Length) {
@@ -133,16 +137,16 @@ impl Fleet {
                 }
             }
             Action::Store(at) => {
-                let witness = &mut state.witnesses[at];
-                require(witness.held < state.length)?;
-                witness.held += 1;
-                if state.change == Some(witness.held) && self.has(Guard::RosterRaisesTheMark) {
-                    witness.mark = witness.held;
+                let (change, witness) = (state.change?, &mut state.witnesses[at]);
+                witness.holds_change = true;
+                if self.has(Guard::RosterRaisesTheMark) {
+                    witness.mark = witness.mark.max(change);
                 }
             }
             Action::Witness => {
                 let next = state.witnessed + 1;
-                let holds = |it: &Witness| !it.is_unsure && it.held >= next;
+                require(next <= state.length)?;
+                let holds = |it: &Witness| !it.is_unsure && state.holds(it, next);
                 let rosters = [state.witnessed, next].map(|it| state.roster_at(it));
                 require(rosters.iter().all(|roster| state.has_majority(*roster, holds)))?;
                 state.witnessed = next;
@@ -156,8 +160,9 @@ impl Fleet {
                 state.activating = state.active;
             }
             Action::HearMark(at, mark) => {
+                require(state.holds(&state.witnesses[at], mark))?;
                 let witness = &mut state.witnesses[at];
-                require(mark <= witness.held && mark > witness.mark)?;
+                require(mark > witness.mark)?;
                 witness.mark = mark;
             }
             Action::ReadShard => {
@@ -173,13 +178,14 @@ impl Fleet {
                 require(state.restarts < self.restarts)?;
                 state.restarts += 1;
                 let witness = &mut state.witnesses[at];
-                *witness = Witness { is_unsure: true, goal: None, held: 0, mark: 0, ..*witness };
+                *witness = Witness { is_unsure: true, holds_change: false, mark: 0, ..*witness };
             }
-            Action::ConfirmHead(at) => {
-                let witness = &mut state.witnesses[at];
-                require(witness.is_unsure && witness.goal.is_none())?;
-                let mark = if self.has(Guard::CatchUpToTheMark) { state.activating } else { 0 };
-                witness.goal = Some((state.length, mark));
+            Action::CatchUp(at) => {
+                require(std::mem::take(&mut state.witnesses[at].is_unsure))?;
+                self.act(state, Action::Store(at));
+                if self.has(Guard::CatchUpToTheMark) {
+                    state.witnesses[at].mark = state.witnesses[at].mark.max(state.activating);
+                }
             }
             Action::StartRead => {
                 require(state.read.is_none() && state.reads < self.reads)?;
@@ -188,9 +194,10 @@ impl Fleet {
                 state.read = Some(Read { floor, witnessed, mark: 0, is_writing_back: false });
             }
             Action::Testify(at) => {
+                require(state.holds(&state.witnesses[at], state.read?.witnessed))?;
                 let (read, witness) = (state.read.as_mut()?, &mut state.witnesses[at]);
                 require(!witness.is_unsure || !self.has(Guard::OnlySureWitnessesAnswer))?;
-                require(!read.is_writing_back && witness.held >= read.witnessed)?;
+                require(!read.is_writing_back)?;
                 require(!std::mem::replace(&mut witness.has_testified, true))?;
                 read.mark = read.mark.max(witness.mark.min(read.witnessed));
             }
@@ -233,7 +240,7 @@ impl Model for Fleet {
             true => &[[false, true], [false, true], [true, false], [true, false]],
             false => &[[true; 2]; 2],
         };
-        let seats = seats.iter().chain(&[[true; 2]; 3]);
+        let seats = seats.iter().chain(std::iter::repeat_n(&[true; 2], self.witnesses - 2));
         let witnesses = seats.map(|&seats| Witness { seats, ..Witness::default() }).collect();
         vec![State { witnesses, ..State::default() }]
     }
@@ -244,7 +251,7 @@ impl Model for Fleet {
         actions.extend([Failover, ReadShard, StartRead, FinishPhase]);
         let is_distinct = |&at: &usize| at == 0 || state.witnesses[at] != state.witnesses[at - 1];
         for at in (0..state.witnesses.len()).filter(is_distinct) {
-            actions.extend([Store, Restart, ConfirmHead, Testify].map(|step| step(at)));
+            actions.extend([Store, Restart, CatchUp, Testify].map(|step| step(at)));
             actions.extend((1..=state.sent).map(|mark| HearMark(at, mark)));
         }
     }
@@ -254,9 +261,6 @@ impl Model for Fleet {
         self.act(&mut next, action)?;
         next.sent = next.sent.max(next.activating.min(next.witnessed));
         for witness in &mut next.witnesses {
-            if let Some((_, mark)) = witness.goal.take_if(|(head, _)| witness.held >= *head) {
-                (witness.is_unsure, witness.mark) = (false, witness.mark.max(mark));
-            }
             // To count an acknowledgement early only allows more.
             if !witness.is_unsure {
                 witness.acknowledged_mark = witness.acknowledged_mark.max(witness.mark);
@@ -272,16 +276,26 @@ impl Model for Fleet {
 }
 
 const FIVE: Fleet =
-    Fleet { records: 1, restarts: 1, reads: 2, changes_roster: false, without: None };
-const CHANGING: Fleet = Fleet { records: 2, restarts: 0, reads: 1, changes_roster: true, ..FIVE };
+    Fleet { witnesses: 5, records: 1, restarts: 1, reads: 2, changes_roster: false, without: None };
+const CHANGING: Fleet =
+    Fleet { witnesses: 3, records: 2, restarts: 0, reads: 1, changes_roster: true, ..FIVE };
 
-/// `MARK_MODEL=records,restarts,reads,changes` checks another size.
+/// `MARK_MODEL=witnesses,records,restarts,reads,changes` checks another size.
 #[test]
 fn no_answer_goes_back_among_five_witnesses() {
     let sizes = std::env::var("MARK_MODEL").map(|size| {
         let size = Vec::from_iter(size.split(',').map(|it| it.parse::<u8>().unwrap()));
-        let [records, restarts, reads, changes] = size[..] else { panic!("it takes four numbers") };
-        vec![Fleet { records, restarts, reads, changes_roster: changes > 0, without: None }]
+        let [nodes, records, restarts, reads, changes] = size[..] else {
+            panic!("it takes five numbers")
+        };
+        vec![Fleet {
+            witnesses: nodes.into(),
+            records,
+            restarts,
+            reads,
+            changes_roster: changes > 0,
+            without: None,
+        }]
     });
     let usual = vec![Fleet { restarts: 2, ..FIVE }, Fleet { records: 2, reads: 1, ..FIVE }];
     assert!(sizes.unwrap_or(usual).into_iter().all(Fleet::is_safe));

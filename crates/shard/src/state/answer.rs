@@ -63,6 +63,9 @@ impl ShardState {
         clocks: Clocks,
         screened: Screened,
     ) -> Answering {
+        if self.seal_awaited_by(request).is_some() {
+            return Answering::NotYet;
+        }
         let now = self.no_earlier(clocks);
         let answering = match *request {
             Request::Vote(Vote { committee, subject: Subject::Decision, id, .. })
@@ -203,7 +206,7 @@ impl ShardState {
         self.saved
             .ledger
             .links()
-            .filter(|it| it.epoch().committee() == committee)
+            .filter(|it| it.epoch().committee() == committee && !self.is_sealed(it))
             .cloned()
             .collect()
     }
@@ -306,7 +309,7 @@ impl ShardState {
 
     /// The position of a committee's live epoch and reports, or with no committee, of everything.
     pub(super) fn reveals(&self, committee: Option<Name>) -> u64 {
-        let Some(name) = committee else { return self.saved.ledger.last_change() };
+        let Some(name) = committee else { return self.last_active_change() };
         let live = self.slot_of(name).map_or(0, |slot| self.committee(slot).live().ledger_position);
         if planted!("report-skips-the-gate") { live } else { live.max(self.gate_of_reports(name)) }
     }

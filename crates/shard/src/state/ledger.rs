@@ -82,6 +82,12 @@ impl Ledger {
         }
     }
 
+    /// The record at `position`, unless the log has marked it as witnessed.
+    pub(super) fn record_at(&self, position: u64) -> Option<&Record> {
+        let past = position.checked_sub(self.witnessed.length + 1)?;
+        self.tail.get(past as usize).map(|(_, record)| record)
+    }
+
     /// Whether nothing of `other` is missing here.
     pub fn extends(&self, other: Head) -> bool {
         other.length < self.witnessed.length || self.head_at(other.length) == Some(other)
@@ -220,12 +226,13 @@ impl Ledger {
     }
 
     /// A position that reveals every record but the marks, the hashes and the excuses, which no answer shows.
-    pub(super) fn last_change(&self) -> u64 {
+    /// Nor does any show a sealed link.
+    pub(super) fn last_change(&self, is_sealed: impl Fn(u64) -> bool) -> u64 {
         use Record::{Excused, Mark, Outcomes, Ticks};
-        let last = self
-            .tail
-            .iter()
-            .rfind(|(_, record)| !matches!(record, Mark(_) | Ticks(_) | Outcomes(_) | Excused(_)));
+        let last = self.tail.iter().rfind(|(head, record)| {
+            !matches!(record, Mark(_) | Ticks(_) | Outcomes(_) | Excused(_))
+                && !is_sealed(head.length)
+        });
         last.map_or(0, |(head, _)| head.length)
     }
 

@@ -24,6 +24,7 @@ mod reports;
 mod restores;
 mod returners;
 mod roster;
+mod seals;
 mod shard;
 mod shares;
 mod tails;

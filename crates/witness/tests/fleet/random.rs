@@ -26,6 +26,12 @@ fn fleets_that_excuse_nodes_stay_safe_and_recover() {
     for_each_seed("0..70", |seed| Run::new(seed).play(Run::step_with_excuses));
 }
 
+/// Most rotations are sealed, and their leaders may be slow to activate them.
+#[test]
+fn fleets_that_seal_rotations_stay_safe_and_recover() {
+    for_each_seed("0..120", |seed| Run::new(seed).play(Run::step_with_seals));
+}
+
 fn for_each_seed(usual: &str, play: fn(u64)) {
     let seeds = std::env::var("WITNESS_SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("WITNESS_SEEDS is FIRST..END");
@@ -114,6 +120,60 @@ impl Run {
             93..95 => self.change_roster(),
             95.. if is_serving => self.adopt_roster(shard),
             _ => {}
+        }
+    }
+
+    fn step_with_seals(&mut self) {
+        let world = &mut self.world;
+        let shard = world.rng.random_range(0..world.shards.len() as ShardId);
+        let has_seals = world.level > quorate_protocol::fleet::OLDEST_LEVEL;
+        let is_serving = world.shards[shard as usize].is_serving() && has_seals;
+        match world.rng.random_range(0..100) {
+            0..12 if is_serving => {
+                world.shards[shard as usize].holds_seals = world.rng.random();
+                world.seal(shard);
+            }
+            12..20 if is_serving => world.activate(shard),
+            20..28 if is_serving => self.lose_a_mark(shard),
+            28..40 => self.read(shard),
+            _ => self.step(),
+        }
+    }
+
+    fn read(&mut self, shard: ShardId) {
+        let node = self.world.rng.random_range(self.world.nodes());
+        if self.world.is_up(node) {
+            self.world.start_refresh(node, &[shard]);
+        }
+    }
+
+    /// A mark reaches only some witnesses. Others then restart or join, while ever other majorities are read.
+    fn lose_a_mark(&mut self, shard: ShardId) {
+        self.world.heal();
+        self.world.shards[shard as usize].holds_seals = true;
+        self.world.seal(shard);
+        self.world.run(200);
+        for round in 0..4 {
+            let world = &mut self.world;
+            let mut side = Vec::from_iter(world.nodes());
+            side.shuffle(&mut world.rng);
+            side.truncate(side.len() / 2);
+            world.isolate(side);
+            match world.rng.random_range(0..4) {
+                _ if !world.shards[shard as usize].is_serving() => {}
+                _ if round == 0 => world.activate(shard),
+                0 => self.adopt_roster(shard),
+                1 => (0..2).for_each(|_| {
+                    let node = self.world.rng.random_range(self.world.nodes());
+                    if self.world.shards.iter().all(|it| it.leader != Some(node)) {
+                        self.world.stop(node);
+                        self.world.start(node);
+                    }
+                }),
+                _ => {}
+            }
+            (0..3).for_each(|_| self.read(shard));
+            self.world.run(1000);
         }
     }
 
@@ -301,6 +361,8 @@ impl Run {
             if self.world.shards[shard as usize].leader.is_none() {
                 self.elect(shard);
             }
+            self.world.shards[shard as usize].holds_seals = false;
+            self.world.activate(shard);
             let leader = self.world.shards[shard as usize].leader.unwrap();
             for node in self.world.nodes().filter(|&node| node != leader) {
                 self.world.call(node).stop_leading(shard);

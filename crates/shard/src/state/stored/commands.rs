@@ -88,4 +88,8 @@ enum Command {
     Searched(Box<state::Finding>),
     Shelved(Box<state::Shelved>),
     Excuse(state::Excuse),
+    MaySeal,
+    Activate {
+        length: u64,
+    },
 }

@@ -18,6 +18,7 @@ pub(in crate::state) struct Added {
     pub shelving: crate::state::Shelving,
     pub opens: crate::state::lineage::Opens,
     pub is_given_up: bool,
+    pub seals: crate::state::seals::Seals,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {

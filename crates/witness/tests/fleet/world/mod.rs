@@ -280,7 +280,7 @@ impl World {
     pub fn start_refresh(&mut self, node: NodeId, shards: &[ShardId]) -> Token {
         let now = self.now;
         let token = self.call(node).refresh(now, shards);
-        let floors = shards.iter().map(|&shard| (shard, self.shards[shard as usize].reported));
+        let floors = shards.iter().map(|&shard| (shard, self.shards[shard as usize].floor()));
         self.floors.insert((node, token), floors.collect());
         token
     }

@@ -3,7 +3,7 @@
 //! It can lose data, and it never tells a deposed leader to stop. Every head that anybody could
 //! reveal goes through [`Shard::report`], which fails the test on a fork or a lost record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::Order;
@@ -30,6 +30,15 @@ pub struct Shard {
     pub phase: Phase,
     /// The longest prefix that anybody was told of.
     pub reported: Head,
+    /// The longest that an answer has shown, without its last ticks. A seal is witnessed before that.
+    shown: Head,
+    /// The positions of the links that are not active yet, and the length that the leader knows to be witnessed.
+    seals: BTreeSet<u64>,
+    stored: u64,
+    /// Its leader activates nothing unless it is told to.
+    pub holds_seals: bool,
+    has_had_seals: bool,
+    ticks: BTreeSet<Hash>,
     term: u32,
     ballot: Ballot,
     log: Vec<(Record, Head)>,
@@ -46,6 +55,12 @@ impl Shard {
             placement: Placement { voters: voters.to_vec(), ..Placement::default() },
             phase: Phase::Sweeping,
             reported: Head::EMPTY,
+            shown: Head::EMPTY,
+            seals: BTreeSet::new(),
+            stored: 0,
+            holds_seals: false,
+            has_had_seals: false,
+            ticks: BTreeSet::new(),
             term: 0,
             ballot: Ballot::default(),
             log: Vec::new(),
@@ -76,7 +91,28 @@ impl Shard {
         }
         let head = self.head().after(&record);
         self.parents.insert(head.digest, self.head());
+        self.ticks.extend(matches!(record, Record::Ticks(_)).then_some(head.digest));
+        if let Record::Witnesses(_) = record {
+            self.seals.clear();
+        }
         self.log.push((record, head));
+    }
+
+    /// What a fallback read that begins now must show.
+    pub fn floor(&self) -> Head {
+        if self.has_had_seals { self.shown } else { self.reported }
+    }
+
+    fn active(&self) -> Head {
+        self.seals.first().map_or(self.head(), |at| self.log[*at as usize - 2].1)
+    }
+
+    fn show(&mut self, mut head: Head) {
+        assert!(self.seals.first().is_none_or(|at| head.length < *at), "a sealed link was shown");
+        while self.ticks.contains(&head.digest) {
+            head = self.parents[&head.digest];
+        }
+        self.shown = std::cmp::max_by_key(self.shown, head, |it| it.length);
     }
 
     fn extends(&self, mut head: Head, prefix: Head) -> bool {
@@ -101,6 +137,7 @@ impl World {
     pub fn elect(&mut self, id: ShardId, leader: NodeId) {
         let (now, shard) = (self.now, &mut self.shards[id as usize]);
         (shard.leader, shard.term) = (Some(leader), shard.term + 1);
+        (shard.seals, shard.stored) = Default::default();
         if shard.phase == Phase::Sweeping {
             let (placement, floor) = (shard.placement.clone(), shard.marked.length);
             self.call(leader).sweep(now, id, placement, floor);
@@ -120,6 +157,7 @@ impl World {
     pub fn lose_records(&mut self, id: ShardId, length: u64) {
         let shard = &mut self.shards[id as usize];
         shard.log.truncate(length as usize);
+        shard.seals.clear();
         (shard.leader, shard.phase, shard.marked) = (None, Phase::Sweeping, Head::EMPTY);
     }
 
@@ -133,13 +171,38 @@ impl World {
 
     /// Founds or rotates a committee, to a member with the key numbered `member`.
     pub fn rotate_to(&mut self, id: ShardId, committee: Name, member: u64) -> Head {
+        self.append(id, self.next_link(id, committee, member))
+    }
+
+    fn next_link(&self, id: ShardId, committee: Name, member: u64) -> Record {
         let parent = self.shards[id as usize].records().rev().find_map(|record| match record {
             Record::Link(link) if link.epoch().committee() == committee => {
                 Some(link.epoch().clone())
             }
             _ => None,
         });
-        self.append(id, fixtures::link(committee, parent.as_deref(), member))
+        fixtures::link(committee, parent.as_deref(), member)
+    }
+
+    /// A rotation that is not active until it has been witnessed.
+    pub fn seal(&mut self, id: ShardId) -> Head {
+        let member = self.rng.random();
+        let link = self.next_link(id, fixtures::name("treasury"), member);
+        let shard = &mut self.shards[id as usize];
+        if !shard.records().any(|it| *it == Record::Sealing) {
+            shard.push(Record::Sealing);
+        }
+        shard.has_had_seals = true;
+        shard.seals.insert(shard.head().length + 1);
+        self.append(id, link)
+    }
+
+    /// Activates the seals that the leader knows to be witnessed.
+    pub fn activate(&mut self, id: ShardId) {
+        let Shard { seals, stored, .. } = &mut self.shards[id as usize];
+        if seals.extract_if(..=*stored, |_| true).count() > 0 {
+            self.publish(id);
+        }
     }
 
     pub fn rotate(&mut self, id: ShardId) -> Head {
@@ -173,15 +236,20 @@ impl World {
     pub(super) fn handle_event(&mut self, node: NodeId, event: Event) {
         let leads = |world: &Self, id: ShardId| world.shards[id as usize].leader == Some(node);
         match event {
-            Event::Witnessed { shard: id, ballot, head } => {
+            Event::Witnessed { shard: id, ballot, head, active } => {
                 let is_leader = leads(self, id);
                 let shard = &mut self.shards[id as usize];
                 if is_leader && shard.ballot == ballot && shard.phase != Phase::Sweeping {
-                    shard.marked = head;
-                    if head == shard.head() {
+                    shard.marked = std::cmp::max_by_key(shard.marked, active, |it| it.length);
+                    shard.stored = head.length;
+                    if active == shard.head() {
                         shard.phase = Phase::Serving;
                     }
+                    if !shard.holds_seals {
+                        self.activate(id);
+                    }
                 }
+                self.shards[id as usize].show(active);
                 self.reveal(node, id, head);
             }
             Event::LedgerChanged { shard } => {
@@ -202,6 +270,7 @@ impl World {
                 for (id, head) in heads.iter().filter_map(|&(id, head)| Some((id, head?))) {
                     let is_fresh = self.shards[id as usize].extends(head, floors[&id]);
                     assert!(is_fresh, "a fallback read missed a record that was reported");
+                    self.shards[id as usize].show(head);
                     self.reveal(node, id, head);
                 }
                 self.events.push((node, event));
@@ -238,6 +307,7 @@ impl World {
         let shard = &self.shards[id as usize];
         let tail = shard.records().skip(shard.marked.length as usize).cloned().collect();
         let (ballot, marked) = (shard.ballot, shard.marked);
-        self.call(shard.leader.unwrap()).publish(id, ballot, marked, tail);
+        let active = shard.has_had_seals.then(|| shard.active());
+        self.call(shard.leader.unwrap()).publish(id, ballot, marked, tail, active);
     }
 }

@@ -1,0 +1,106 @@
+//! When a leader has rotations [sealed](crate::state::ShardState::next_seal), and when it activates them.
+//!
+//! A seal costs its own voters one more round, so an idle shard does without. The mark leaves for the witnesses
+//! as soon as the activation is logged, and not once that is committed. A fallback read may show the new epoch
+//! from then on. That is safe since every later request has its barrier behind that entry, and any later leader
+//! activates all.
+
+use super::gate::Gate;
+use crate::state::{Clocks, Draft, ShardState};
+use crate::{Context, Output, Pending};
+use quorate_planted::planted;
+use quorate_protocol::{ShardId, Unknown};
+use std::collections::BTreeMap;
+
+/// Each open, and each read of an epoch, adds this much credit, which time uses up. So a shard is busy
+/// after eleven of them at once, or with over ten a second.
+const CREDIT_MS: u64 = 100;
+const BUSY_CREDIT_MS: u64 = 10 * CREDIT_MS;
+const MOST_CREDIT_MS: u64 = 4 * BUSY_CREDIT_MS;
+
+#[derive(Default)]
+pub(super) struct Activations {
+    credit_until: u64,
+    /// The length of the ledger that has passed the first gate, and that for which an activation is logged.
+    stored: u64,
+    logged: u64,
+    /// A seal lies between the two.
+    is_due: bool,
+    /// By the position of the seal that they wait for.
+    parked: BTreeMap<u64, Vec<(Pending, Clocks)>>,
+}
+
+impl Activations {
+    /// Notes requests that a new epoch at the gate would hold up.
+    pub fn count_bystanders(&mut self, now: u64, count: usize) {
+        let credit_until = self.credit_until.max(now) + count as u64 * CREDIT_MS;
+        self.credit_until = credit_until.min(now + MOST_CREDIT_MS);
+    }
+
+    pub fn note_stored(&mut self, length: u64) {
+        self.stored = self.stored.max(length);
+    }
+
+    pub fn review(&mut self, state: &ShardState) {
+        self.is_due = state.next_seal(self.logged).is_some_and(|at| at <= self.stored);
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.is_due
+    }
+
+    /// Completes an entry whose requests have been prepared. While the fleet is out of reach, no seal begins.
+    pub fn add_to(&mut self, draft: &mut Draft, cx: &Context<'_>, state: &ShardState, gate: &Gate) {
+        let now = cx.clock();
+        self.count_bystanders(now, draft.opens());
+        let is_busy = self.credit_until > now + BUSY_CREDIT_MS || cx.settings.always_seals;
+        if is_busy && state.can_seal() && !gate.is_stalled(now) {
+            draft.allow_seals();
+        }
+        if self.is_due {
+            draft.activate(self.stored);
+        }
+    }
+
+    /// That entry is in the log.
+    pub fn note_logged(&mut self) {
+        if std::mem::take(&mut self.is_due) {
+            self.logged = self.stored;
+        }
+    }
+
+    /// The length up to which the witnesses may take every seal for active.
+    pub fn logged(&self) -> u64 {
+        if planted!("seal-is-marked-before-it-is-active") { u64::MAX } else { self.logged }
+    }
+
+    pub fn park(&mut self, position: u64, pending: Pending, clocks: Clocks) {
+        self.parked.entry(position).or_default().push((pending, clocks));
+    }
+
+    pub fn parked(&self) -> usize {
+        self.parked.values().map(Vec::len).sum()
+    }
+
+    /// Those whose seals have been activated.
+    pub fn take_woken(&mut self, state: &ShardState) -> Vec<(Pending, Clocks)> {
+        let is_over = |at: &u64, _: &mut _| !state.has_seal_at(*at);
+        self.parked.extract_if(.., is_over).flat_map(|(_, all)| all).collect()
+    }
+
+    pub fn expire(&mut self, shard: ShardId, now: u64, out: &mut Output) {
+        for all in self.parked.values_mut() {
+            for (late, _) in all.extract_if(.., |(it, _)| it.caller.until <= now) {
+                out.give_up(late.caller, Unknown::WaitingForWitnesses { shard });
+            }
+        }
+    }
+
+    /// Leaves what waits to the next leader. Some of it has taken effect.
+    pub fn give_back(self, out: &mut Output) {
+        for (mut pending, _) in self.parked.into_values().flatten() {
+            pending.caller.in_doubt = true;
+            out.returned.push(pending.into());
+        }
+    }
+}
