@@ -38,6 +38,9 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | A message between witnesses | The last | `Overruling`, `Return` | An `Excused` record |
 | `FleetView` in the proto | 13 | `excused` | |
 | A shard's command | The last | `RecordHolds`, `RecordOutcomes`, `Searched`, `Shelved`, `Excuse` | As their records |
+| Ledger record | 18 | `Sealing` | The log's first entry of level 8 |
+| A shard's command, and `v8::Added` | The next free | `MaySeal` and `Activate`, and `seals` | The same |
+| A wave's question, and a witness's message | The next free | `Mark`, and `MarkedAnswer` | The same |
 | `Reply`, between nodes | The last | `InHold` | The log's first entry of level 8 |
 | A notice in a page between nodes | 2, in place of the tag of an option | `Carried::Encoded` | `ENCODED_NOTICES` |
 | A piece of a salvage | The last | `Witnessed::Hold`, `Witnessed::EveryHold` | `RECORDED_HOLDS` |
@@ -78,5 +81,4 @@ These need no level, since they never pass between nodes or change a stored layo
 | For | Where | Number |
 |---|---|---|
 | Leading zones | Order | 14 in signed bytes. It makes a version of the roster |
-| A rotation that is witnessed before it is active | Ledger record, and `v8::Added` | `Seal`, as the next free tag, and the sealed epochs |
 | Requests of the gate | `Request` and `Reply` in the proto | 90 to 99 |

@@ -21,7 +21,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("runs", "held_requests fatal_zones failed_reads lost_foundings_refused deferred_votes"),
     ("given_up", "contradicted forked"),
     ("clearances", "Clear Frozen Revoked"),
-    ("modes", "paced dozing spaced_syncs stand_ins"),
+    ("modes", "paced dozing sealing spaced_syncs stand_ins"),
     ("upgrades", "open finished"),
     ("proofs", "taken"),
     ("vettings", "alone by_peers beside_a_dead_node labelled"),

@@ -13,10 +13,10 @@ use quorate_protocol::{ShardId, Unknown};
 use std::collections::BTreeMap;
 
 /// Each open, and each read of an epoch, adds this much credit, which time uses up. So a shard is busy
-/// after eleven of them at once, or with over ten a second.
+/// after over thirty of them at once, or with over ten a second.
 const CREDIT_MS: u64 = 100;
-const BUSY_CREDIT_MS: u64 = 10 * CREDIT_MS;
-const MOST_CREDIT_MS: u64 = 4 * BUSY_CREDIT_MS;
+const BUSY_CREDIT_MS: u64 = 30 * CREDIT_MS;
+const MOST_CREDIT_MS: u64 = 2 * BUSY_CREDIT_MS;
 
 #[derive(Default)]
 pub(super) struct Activations {

@@ -70,6 +70,9 @@ fn decisions_go_on_under_the_old_epoch_while_proposals_stand_still() {
 
     assert!(votes.iter().chain([&late]).all(|it| run(&mut shard, it).is_none()));
     assert_eq!(open_by_c(&mut shard, LIFE_MS), Some(1));
+    let history = Request::History { committee: shard.name, after: None, limit: 9 };
+    let Some(Ok(Reply::Items(page))) = shard.answer(&history) else { panic!("no history") };
+    assert_eq!(Vec::from_iter(page.proposals.iter().map(|it| it.votes.len())), [1, 1]);
     let chain = Request::Chain { committee: shard.name, from: 1, limit: 9, times: false };
     assert!(matches!(shard.answer(&chain), Some(Ok(Reply::Chain(it))) if it.links.len() == 1));
 

@@ -63,7 +63,7 @@ fn waits_across_a_rotation(reads_before: usize) -> (u64, u64) {
 #[test]
 fn the_bystanders_of_a_busy_shard_wait_for_no_sync_and_an_idle_one_seals_nothing() {
     let ((busy, sealed), (idle, unsealed)) =
-        (waits_across_a_rotation(20), waits_across_a_rotation(0));
+        (waits_across_a_rotation(40), waits_across_a_rotation(0));
     println!("reads wait {busy} ms and {idle} ms, and the rotation {sealed} ms and {unsealed} ms");
     assert!(busy < SLOW_SYNC_MS / 10 && idle > 3 * SLOW_SYNC_MS / 2);
     assert!(sealed > 2 * SLOW_SYNC_MS && sealed < unsealed + SLOW_SYNC_MS / 10);
