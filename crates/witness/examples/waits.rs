@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p quorate-witness --example waits -- NODES [STALLED_PERCENT [DEAD_PERCENT]]`
 //!
+//! Each rate is played without seals and with them. A bystander waits from the activation until the epoch is shown.
+//!
 //! Times are simulated. A hop takes 1 ms, and CPU and bytes are free. Nodes share machines in thirties.
 //! Each machine stands still for `STALLED_PERCENT` of the time, 1 to 19 ms at once, and `DEAD_PERCENT`
 //! of the nodes are silently dead.
@@ -36,38 +38,63 @@ fn main() {
     let gone = world.nodes().filter(|&node| !leads(node)).take((nodes * dead / 100) as usize);
     world.isolate(Vec::from_iter(gone));
 
-    println!("rotations/s  median ms  longest  packets/s  syncs/s");
-    for (per_second, seconds) in [(5, 10), (100, 1), (500, 2)] {
+    println!("sealed  rotations/s  median ms  longest  bystanders  longest  packets/s  syncs/s");
+    let rates = [(5, 10), (100, 1), (500, 2)];
+    let runs = [false, true].into_iter().flat_map(|seals| rates.map(|rate| (seals, rate)));
+    for (seals, (per_second, seconds)) in runs {
+        let play = |world: &mut World| rotate(world, seals, per_second, seconds, stalled);
+        if seals {
+            // A shard's first seal comes with a record that is broadcast.
+            (0..SHARDS).for_each(|shard| _ = world.seal(shard));
+            world.run(2000);
+        }
         if dead > 0 {
             // Finding out who is dead is not counted.
-            rotate(&mut world, per_second, seconds, stalled);
+            play(&mut world);
         }
         world.traffic = Traffic::default();
-        let waits = rotate(&mut world, per_second, seconds, stalled);
-        let (median, longest) = (waits[waits.len() / 2], waits[waits.len() - 1]);
+        let [own, others] = play(&mut world).map(|mut waits| {
+            waits.sort_unstable();
+            format!("{:>11}{:>9}", waits[waits.len() / 2], waits[waits.len() - 1])
+        });
         let [packets, syncs] = [world.traffic.packets, world.traffic.syncs]
             .map(|count| count as f64 / f64::from(nodes * seconds));
-        println!("{per_second:>11}{median:>11}{longest:>9}{packets:>11.1}{syncs:>9.1}");
+        println!("{seals:>6}{per_second:>13}{own} {others}{packets:>11.1}{syncs:>9.1}");
     }
 }
 
-/// Returns how long each rotation waited, the shortest first.
-fn rotate(world: &mut World, per_second: u32, seconds: u32, stalled_percent: u32) -> Vec<u64> {
-    let (began, mut started, mut waiting, mut waits) = (world.now, 0, Vec::new(), Vec::new());
+/// Returns how long each rotation waited, and how long its bystanders did.
+fn rotate(
+    world: &mut World,
+    seals: bool,
+    per_second: u32,
+    seconds: u32,
+    stalled_percent: u32,
+) -> [Vec<u64>; 2] {
+    let (began, mut started, mut waiting) = (world.now, 0, Vec::new());
+    let (mut waits, mut of_bystanders) = (Vec::new(), Vec::new());
     let count = per_second * seconds;
     while waits.len() < count as usize {
         while started < count.min((world.now - began) as u32 * per_second / 1000) {
             let shard = started % SHARDS;
-            waiting.push((shard as usize, world.rotate(shard).length, world.now));
+            let head = if seals { world.seal(shard) } else { world.rotate(shard) };
+            waiting.push((shard as usize, head.length, world.now, world.now));
             started += 1;
         }
         stall(world, stalled_percent);
         world.run(1);
-        let passed = waiting.extract_if(.., |it| world.shards[it.0].reported.length >= it.1);
-        waits.extend(passed.map(|(.., since)| world.now - since));
+        waiting.retain_mut(|(shard, length, since, sealed_until)| {
+            let shard = &world.shards[*shard];
+            if shard.active().length < *length {
+                *sealed_until = world.now;
+            } else if shard.shown.length >= *length {
+                waits.push(world.now - *since);
+                of_bystanders.push(world.now - *sealed_until);
+            }
+            shard.shown.length < *length
+        });
     }
-    waits.sort_unstable();
-    waits
+    [waits, of_bystanders]
 }
 
 fn measured_sync_ms(rng: &mut SmallRng) -> u64 {

@@ -31,7 +31,7 @@ pub struct Shard {
     /// The longest prefix that anybody was told of.
     pub reported: Head,
     /// The longest that an answer has shown, without its last ticks. A seal is witnessed before that.
-    shown: Head,
+    pub shown: Head,
     /// The positions of the links that are not active yet, and the length that the leader knows to be witnessed.
     seals: BTreeSet<u64>,
     stored: u64,
@@ -103,7 +103,7 @@ impl Shard {
         if self.has_had_seals { self.shown } else { self.reported }
     }
 
-    fn active(&self) -> Head {
+    pub fn active(&self) -> Head {
         self.seals.first().map_or(self.head(), |at| self.log[*at as usize - 2].1)
     }
 
