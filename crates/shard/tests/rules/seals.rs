@@ -97,9 +97,9 @@ fn nothing_that_bears_on_a_payment_is_sealed() {
 
 #[test]
 fn nor_is_a_rotation_while_a_report_stands_or_a_rival_could_execute_by_the_clock() {
-    let mut shard = Shard::new("abcde", 2);
-    assert!(!report(&mut shard, "a", 'e'));
-    pass(&mut shard, Config { max_life_ms: 600_000, ..config("abcde", 2) });
+    let mut shard = Shard::new("abc", 2);
+    assert!(!report(&mut shard, "a", 'c'));
+    pass(&mut shard, Config { max_life_ms: 600_000, ..config("abc", 2) });
     assert_eq!((is_sealed(&shard), live(&shard).number()), (false, 2));
 
     let mut shard = Shard::with(Limits::default(), locked(config("abc", 2)));
