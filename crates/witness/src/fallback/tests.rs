@@ -51,7 +51,7 @@ fn a_read_ends_only_on_a_copy_that_holds_its_answer() {
     for (answer, is_held) in
         [(&copy[..1], true), (&copy, true), (&other[..2], false), (&other, false)]
     {
-        let shards = [(0, Some(stamp(1, answer)))].into();
+        let shards = [(0, Some(Told { stamp: stamp(1, answer), active: None }))].into();
         let mut refresh = Refresh { deadline: 0, shards, heads: Vec::new() };
         refresh.collect_heads(&mut holding(2, &copy)).unwrap();
         let expected = Vec::from_iter(is_held.then_some((0, Some(stamp(2, &copy).head))));
