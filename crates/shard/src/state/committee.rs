@@ -27,9 +27,10 @@ pub(super) struct Committee {
 #[derive(Clone)]
 pub(super) struct KeptEpoch {
     pub epoch: Arc<Epoch>,
-    /// These two are copied from the epoch, so that a follower opens a decision without visiting it.
+    /// These three are copied from the epoch, so that a follower opens and ends a decision without visiting it.
     pub number: EpochNumber,
     pub quorum: Quorum,
+    pub start_of_hash: [u8; 4],
     /// Nothing may reveal the epoch until this much of the ledger is witnessed.
     pub ledger_position: u64,
     /// The same for a clearance under it. It is earlier after a routine rotation, which so delays no
@@ -55,6 +56,7 @@ impl KeptEpoch {
         let (number, quorum, open) =
             (epoch.number(), epoch.quorum(), vec![0; epoch.members().len()]);
         Self {
+            start_of_hash: *epoch.hash().0.first_chunk().expect("a hash is longer"),
             epoch,
             number,
             quorum,
