@@ -113,8 +113,7 @@ impl ShardState {
             let decision = &self.decisions[place];
             let weight = decision.jury(self.captured_by(decision)).weight_of(seat_vote.seat);
             let effect = VoteEffect { decision: serial, seat_vote, weight };
-            let counted = self.apply_vote(opened_at + offset, effect, false);
-            if counted.is_some_and(|(tally, _)| tally.outcome != Outcome::Open) {
+            if self.apply_vote(opened_at + offset, effect) {
                 return;
             }
         }
