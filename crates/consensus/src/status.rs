@@ -63,6 +63,11 @@ impl Raft {
         leader.followers.get(&node).is_some_and(|it| it.counted_round() >= round)
     }
 
+    /// What the next [request for one](Self::request_round) will give.
+    pub fn next_round(&self) -> crate::Round {
+        self.local.round + 1
+    }
+
     /// What this replica is doing.
     pub fn role(&self) -> Role {
         match &self.state {

@@ -61,7 +61,7 @@ fn main() {
             contacts: Vec::new(),
             stand_ins: Arc::default(),
             seed: id.into(),
-            tuning: Tuning { pace_ms: beat_ms, far_pace_ms: beat_ms, ..Tuning::default() },
+            tuning: Tuning { pace_ms: beat_ms, heavy_pace_ms: beat_ms, ..Tuning::default() },
         };
         Core::open(settings, Arc::new(SimDisk::new(0)), verifier.clone(), now(0)).unwrap()
     };
