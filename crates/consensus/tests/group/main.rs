@@ -11,4 +11,5 @@ mod random;
 mod reported_bugs;
 mod restarts;
 mod script;
+mod sharing;
 mod tails;

@@ -59,6 +59,7 @@ pub struct Group {
     /// How long a provisional leader's host takes to ask the witnesses.
     pub sweep_ms: u64,
     pub lets_terms_repeat: bool,
+    pub shares: bool,
     founding: Membership,
     /// By arrival time, then by order of sending.
     wire: BTreeMap<(u64, u64), Packet>,
@@ -92,6 +93,7 @@ impl Group {
             written_off: BTreeSet::new(),
             sweep_ms: 5,
             lets_terms_repeat: true,
+            shares: false,
             founding,
             wire: BTreeMap::new(),
             packets_sent: 0,
@@ -131,6 +133,7 @@ impl Group {
         let config = Config::new(id, self.rng.random(), self.rng.random());
         let config = Config { limits: self.limits.clone(), lets_terms_repeat, ..config };
         let mut process = Process::start(config, &self.nodes[id as usize].disk, self.now);
+        process.raft.share_acceptances(self.shares);
         process.raft.set_known_membership(self.founding.clone());
         process.raft.set_published_membership(self.published.clone());
         process.raft.set_written_off(self.written_off.clone());

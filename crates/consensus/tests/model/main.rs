@@ -57,6 +57,7 @@ enum Guard {
     JointTakesTwoRounds,
     RecordRidesWithRule,
     AcceptancesCountFromRule,
+    FindsOnlyWhatIsChosen,
 }
 
 /// How the last replica counts.
@@ -226,6 +227,12 @@ enum Step {
     /// The leader records its own commit.
     Record {
         campaign: usize,
+    },
+    /// A follower finds from the others' claims that so much is committed, and records it.
+    Find {
+        campaign: usize,
+        follower: usize,
+        len: u8,
     },
     Restart {
         replica: usize,
@@ -466,6 +473,22 @@ impl Protocol {
         Some(())
     }
 
+    /// What a majority has ever claimed is part of `restorable`, and a claim may be heard however late.
+    fn find(&self, state: &mut State, campaign: usize, follower: usize, len: u8) -> Option<()> {
+        let (it, replica) = (&mut state.campaigns[campaign], &mut state.replicas[follower]);
+        let follows = follower != it.candidate && replica.term == it.term && replica.sure;
+        let is_chosen = len <= it.restorable || !self.has(Guard::FindsOnlyWhatIsChosen);
+        require(self.has_claims && follows && is_chosen && len >= it.first)?;
+        require(len > replica.recorded && replica.log.starts_with(it.log.prefix(len)))?;
+        replica.recorded = len;
+        it.restorable = it.restorable.max(len);
+        if !it.is_over {
+            it.peers[follower].recorded = it.peers[follower].recorded.max(len);
+            self.count_acknowledgements(it);
+        }
+        Some(())
+    }
+
     fn win(&self, state: &mut State, campaign: usize) -> Option<()> {
         let Campaign { candidate, unanimous, has_won, is_over, peers, log, .. } =
             state.campaigns[campaign];
@@ -671,6 +694,11 @@ impl Model for Protocol {
                         tells_commit,
                     };
                     steps.extend(of_claims.iter().copied().map(step));
+                    steps.extend(self.has_claims.then_some(Step::Find {
+                        campaign,
+                        follower: id,
+                        len,
+                    }));
                 }
             }
         }
@@ -699,6 +727,7 @@ impl Model for Protocol {
                 self.replicate(state, campaign, follower, len, tells_commit)
             }
             Step::Record { campaign } => self.record(state, campaign),
+            Step::Find { campaign, follower, len } => self.find(state, campaign, follower, len),
             Step::Restart { replica, term, len, keeps_record } => {
                 self.restart(state, replica, term, len, keeps_record)
             }

@@ -48,6 +48,11 @@ impl Schedule {
         self.replicate(follower, len, false)
     }
 
+    fn find(self, follower: usize, len: u8) -> Self {
+        let campaign = self.campaign;
+        self.then(Step::Find { campaign, follower, len })
+    }
+
     fn wipe(self, replica: usize) -> Self {
         self.then(Step::Restart { replica, term: 0, len: 0, keeps_record: false })
     }
@@ -100,6 +105,7 @@ fn each_guard_of_stability_is_needed() {
     let in_term_two = five().elect(0, &[1, 2]).wipe(4).append(Full).send(1, 3).send(2, 3);
     let unclaimed_winner = three().wipe(1).send(1, 1).restart(2, 1, 1).elect_by_all(1);
     let widening = narrow().append(Narrow).append(Full).send(1, 2).send(2, 2);
+    let found_alone = five().append(Full).send(1, 2).find(1, 2);
     let accepted_while_narrow = narrow().append(Narrow).send(1, 2).send(2, 2);
 
     for (guard, schedule) in [
@@ -121,6 +127,7 @@ fn each_guard_of_stability_is_needed() {
         (JointTakesTwoRounds, accepted_while_narrow.wipe(0).restart(1, 1, 2).elect_by_all(1)),
         (RecordRidesWithRule, full().append(Narrow).restart(0, 1, 2).wipe(1).elect_by_all(0)),
         (AcceptancesCountFromRule, widening.restart(0, 1, 3).restart(1, 1, 2).elect_by_all(0)),
+        (FindsOnlyWhatIsChosen, found_alone.elect(2, &[3, 4])),
     ] {
         assert!(schedule.is_safe_without(&[]), "the schedule of {guard:?} needs no missing guard");
         assert!(!schedule.is_safe_without(&[guard]), "{guard:?} is not needed");

@@ -57,6 +57,9 @@ pub mod since {
     /// A ledger excuses a node that is long dead, so that no sweep waits for it.
     pub const EXCUSED_WITNESSES: Level = 8;
 
+    /// Voters that are far apart tell each other what they accept, and followers find the commit from that.
+    pub const SHARED_ACCEPTANCES: Level = 8;
+
     /// Stores keep their long lists in rolls, and archive files list their committees.
     pub const STORE_SUMMARIES: Level = 8;
 }
