@@ -46,6 +46,7 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | A piece of a salvage | The last | `Witnessed::Hold`, `Witnessed::EveryHold` | `RECORDED_HOLDS` |
 | `v8::Added` | In this order | `holds`, `recording`, `event_hashes`, `deferred`, `unsearched`, `shelving`, `opens`, `is_given_up` | |
 | A leader's first entry | The last kind of election | `AfterGiveUp` | `LAST_RESORTS` |
+| A message of consensus, and an append's `attempt` | The last, and bit 61 | `Accepted`, and the leader's request for it | `SHARED_ACCEPTANCES` |
 | A wave's question | The next free | `PromiseToWeak` | `LAST_RESORTS` |
 | A witness's state of a shard | A byte that trails it | Its timeline was given up | None, since 0.9.0 ignores it |
 | A vote's effect | The weight 0 | A revoked key's approval that waits for the deadline. `v8::Added` lists those in `deferred` | The log's first entry of level 8 |
