@@ -8,19 +8,19 @@ use quorate_protocol::fleet::{LEVEL, OLDEST_LEVEL};
 use quorate_sim::Scenario;
 use script::Script;
 
-/// Sends the leader 400 opens, `apart_ms` apart. Gives the median wait, and the frames of all nodes meanwhile.
+/// Sends the leader 200 pairs of opens, `apart_ms` apart. Gives the median wait, and the frames of all nodes meanwhile.
 fn play(script: &mut Script, leader: NodeId, apart_ms: u64) -> (u64, u64) {
     let opens = Vec::from_iter((0..400).map(|_| script.decision(leader).0));
     let (world, count) = (&mut script.world, opens.len());
     let (began, frames) = (world.now(), world.frames_sent);
     for (nth, open) in (0..).zip(opens) {
-        world.submit_after(nth * apart_ms, leader, nth, open);
+        world.submit_after(nth / 2 * apart_ms, leader, nth, open);
     }
     let mut waits = Vec::new();
     while waits.len() < count {
         for (nth, answer) in world.advance(u64::MAX) {
             answer.unwrap();
-            waits.push(world.now() - began - nth * apart_ms);
+            waits.push(world.now() - began - nth / 2 * apart_ms);
         }
     }
     waits.sort_unstable();
@@ -36,7 +36,7 @@ fn a_write_waits_for_half_a_beat_and_not_for_one_more() {
         let mut script = Script::new(scenario);
         script.world.keep_frames_in_order();
         let leader = script.replicas(0)[0];
-        let (waited_ms, _) = play(&mut script, leader, 5);
+        let (waited_ms, _) = play(&mut script, leader, 11);
         println!("{waited_ms} ms, with journeys of {latency_ms} and a beat of {period_ms}");
         assert_eq!(script.world.core(leader).unwrap().period_us(), Some(1000 * period_ms));
         assert!(waited_ms <= period_ms / 2 + 4 * latency_ms + 5);
