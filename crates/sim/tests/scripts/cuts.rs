@@ -233,12 +233,15 @@ fn witnesses_catch_up_though_one_node_is_cut_from_the_leader() {
 /// Its polls come more often than the others can finish one of their own.
 #[test]
 fn a_deaf_replica_that_stands_first_keeps_no_other_from_being_elected() {
-    let mut script = Script::new(Scenario { latency_ms: 120, ..Scenario::calm(3, 3, 1) });
-    let shard = script.replicas(0);
-    script.world.cuts.extend([(shard[1], shard[0]), (shard[2], shard[0])]);
-    script.world.sleep(5000);
-    assert_ne!(script.winner(), shard[0]);
-    script.decide(shard[1]);
+    for seed in 1..=20 {
+        let mut script =
+            Script::seeded(Scenario { latency_ms: 120, ..Scenario::calm(3, 3, 1) }, seed);
+        let shard = script.replicas(0);
+        script.world.cuts.extend([(shard[1], shard[0]), (shard[2], shard[0])]);
+        script.world.sleep(5000);
+        assert_ne!(script.winner(), shard[0]);
+        script.decide(shard[1]);
+    }
 }
 
 /// Until its shard has left the founders' roster, a new node asks that roster from outside, by way of
