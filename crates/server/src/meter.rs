@@ -16,7 +16,8 @@ use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
-use std::{future::poll_fn, mem, time::Instant};
+use std::time::{Duration, Instant};
+use std::{future::poll_fn, mem};
 
 /// The room is shared between threads, so it hears of changes in steps of this size. A connection's
 /// first step is paid for by its place.
@@ -58,6 +59,8 @@ struct State {
     /// What the room was last told.
     charged: usize,
     turn: Turn,
+    /// Since when every turn has ended with input left over.
+    behind_since: Option<Instant>,
     allowance: Allowance,
 }
 
@@ -90,6 +93,13 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         self.0.strong_count() == 0
+    }
+
+    /// For how long the node has not got to the end of what the client has sent. That backlog lies in
+    /// the socket, where no queue of the node shows it.
+    pub fn unread_for(&self, now: Instant) -> Duration {
+        let since = self.0.upgrade().and_then(|meter| meter.lock().behind_since);
+        since.map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
     }
 
     /// See [`Allowance::take`].
@@ -152,7 +162,12 @@ impl Meter {
             let ended = state.ended;
             drop(state);
             let polled = connection.as_mut().poll(cx);
-            self.update(|state| state.ended -= if state.is_blocked { 0 } else { ended });
+            self.update(|state| {
+                state.ended -= if state.is_blocked { 0 } else { ended };
+                let has_more = state.turn.was_cut_short || state.turn.may_read == 0;
+                state.behind_since =
+                    has_more.then(|| state.behind_since.unwrap_or_else(Instant::now));
+            });
             polled
         })
         .await
@@ -338,5 +353,32 @@ impl HttpBody for Response {
 
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{account::Pool, room::Yields};
+
+    #[tokio::test]
+    async fn input_counts_as_unread_from_the_first_turn_that_left_some_until_one_leaves_none() {
+        let room = Room::new(Pool::Buffers, Yields::Largest, u32::MAX);
+        let meter = Meter::new(room.enter(None), &room);
+        let turns = async {
+            let mut seen = Vec::new();
+            for reads_all_it_may in [false, true, true, false, false] {
+                seen.push(meter.lock().behind_since);
+                let later = Instant::now() + SLICE;
+                let is_behind = Connection::current().unread_for(later) >= SLICE;
+                assert_eq!(is_behind, meter.lock().behind_since.is_some());
+                meter.note_read(if reads_all_it_may { meter.may_read() } else { 1 }, 0);
+                tokio::task::yield_now().await;
+            }
+            seen
+        };
+        let seen = meter.clone().count(turns).await;
+        assert!(seen[2].is_some());
+        assert_eq!(seen, [None, None, seen[2], seen[2], None]);
     }
 }

@@ -130,7 +130,7 @@ async fn opens_are_shed_for_the_votes_that_wait_on_another_front() {
     while is_stuck.try_recv().is_err() {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
-    tokio::time::sleep(Duration::from_millis(60)).await;
+    tokio::time::sleep(Duration::from_millis(160)).await;
     let open = || [encoded(&Request::Open(open(0).into()))];
     streams[1].send(0, open());
     let answer = tokio::time::timeout(Duration::from_secs(9), streams[1].codes(1)).await;

@@ -1,0 +1,196 @@
+//! Drives the admission of opens with a fluid model of a node, over many layouts and kinds of client.
+
+use quorate_flow::{NewWork, Opens};
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+const VOTES_PER_OPEN: usize = 12;
+const LIFE_MS: usize = 10_000;
+const OVERLOAD: Range<usize> = 10_000..30_000;
+
+/// Where a node's backlog shows.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Bottleneck {
+    Signatures,
+    Loops,
+    Socket,
+}
+
+/// What clients do with an open that is turned away.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Clients {
+    Drop,
+    RetryNewest,
+    /// They send any of their opens again at once, whatever its age.
+    RetryBlindly,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Layout {
+    /// In decisions a millisecond.
+    capacity: f32,
+    /// The votes of an open come evenly over this time.
+    spread_ms: usize,
+    bottleneck: Bottleneck,
+    clients: Clients,
+}
+
+fn layouts() -> impl Iterator<Item = Layout> {
+    use {Bottleneck::*, Clients::*};
+    let mut all = Vec::new();
+    for (capacity, clients) in [(1.0, RetryBlindly), (4.0, RetryNewest), (20.0, Drop)] {
+        for spread_ms in [100, 2000, 3000] {
+            let at = |bottleneck| Layout { capacity, spread_ms, bottleneck, clients };
+            all.extend([Signatures, Loops, Socket].map(at));
+        }
+    }
+    all.into_iter()
+}
+
+/// What happened in one millisecond.
+#[derive(Default)]
+struct Moment {
+    taken: usize,
+    /// Of opens with life enough. Stale ones are turned away until they are late.
+    refused: usize,
+    /// Opens that were taken with too little life left for their votes.
+    doomed: usize,
+    wait_ms: f32,
+}
+
+/// `demand` and `speed` give the shares of the capacity that are asked for, and that the node has, in each millisecond.
+fn play(
+    layout: Layout,
+    demand: impl Fn(usize) -> f32,
+    speed: impl Fn(usize) -> f32,
+) -> Vec<Moment> {
+    let Layout { capacity, spread_ms, bottleneck, clients } = layout;
+    let served = capacity * (1 + VOTES_PER_OPEN) as f32;
+    let (mut opens, start, mut moments) = (Opens::default(), Instant::now(), Vec::<Moment>::new());
+    // The times at which clients made the opens that they still hold.
+    let (mut held, mut late) = (VecDeque::new(), 0);
+    let (mut due, mut voting, mut queued, mut unread_ms) = (0.0, 0, 0.0, 0);
+    for ms in 0..45_000 {
+        let mut moment = Moment { wait_ms: queued / served, ..Moment::default() };
+        let wait = Duration::from_secs_f32(moment.wait_ms / 1000.0);
+        // A front reads a few milliseconds' worth in one turn.
+        unread_ms = if moment.wait_ms > 5.0 { unread_ms + 1 } else { 0 };
+        let shown =
+            if bottleneck == Bottleneck::Socket { Duration::from_millis(unread_ms) } else { wait };
+        opens.advance(start + Duration::from_millis(ms as u64), shown);
+        let has_room = bottleneck != Bottleneck::Signatures || wait < Duration::from_millis(150);
+
+        due += capacity * demand(ms);
+        held.extend(std::iter::repeat_n(ms, due as usize));
+        due = due.fract();
+        while held.pop_front_if(|made| ms - *made >= LIFE_MS).is_some() {
+            late += 1;
+        }
+        let tries = (6.0 * capacity) as usize;
+        for nth in 0..tries.min(held.len()) {
+            let at = match clients {
+                Clients::RetryBlindly => (ms * 7919 + nth * 104_729) % held.len(),
+                _ => held.len() - 1,
+            };
+            let life_ms = LIFE_MS - (ms - held[at]);
+            let life = Duration::from_millis(life_ms as u64);
+            if opens.admit(NewWork::Open { life }, has_room) {
+                held.remove(at);
+                moment.taken += 1;
+                moment.doomed += usize::from(life_ms < spread_ms);
+            } else {
+                moment.refused += usize::from(life_ms >= 6000);
+            }
+        }
+        let late_taken =
+            (0..tries.min(late)).filter(|_| opens.admit(NewWork::LateOpen, has_room)).count();
+        late -= late_taken;
+        if clients == Clients::Drop {
+            held.clear();
+        }
+
+        voting += moment.taken;
+        voting -= ms.checked_sub(spread_ms).map_or(0, |then| moments[then].taken);
+        let votes = (VOTES_PER_OPEN * voting) as f32 / spread_ms as f32;
+        queued =
+            (queued + (moment.taken + late_taken) as f32 + votes - served * speed(ms)).max(0.0);
+        moments.push(moment);
+    }
+    moments
+}
+
+fn total(moments: &[Moment], of: impl Fn(&Moment) -> usize) -> f32 {
+    moments.iter().map(of).sum::<usize>() as f32
+}
+
+fn longest_wait_ms(moments: &[Moment]) -> f32 {
+    moments.iter().map(|it| it.wait_ms).fold(0.0, f32::max)
+}
+
+#[test]
+fn an_overload_leaves_a_node_busy_and_quick_and_ends_with_its_cause() {
+    for layout in layouts() {
+        let all = play(layout, |ms| if OVERLOAD.contains(&ms) { 3.0 } else { 0.5 }, |_| 1.0);
+        let used = total(&all[OVERLOAD], |it| it.taken) / layout.capacity / OVERLOAD.len() as f32;
+        let doomed = total(&all, |it| it.doomed) / total(&all, |it| it.taken);
+        let [worst, after] = [0, OVERLOAD.end + 3000].map(|from| longest_wait_ms(&all[from..]));
+        let settled = longest_wait_ms(&all[OVERLOAD.start + 15_000..OVERLOAD.end]);
+        let refused_later = total(&all[OVERLOAD.end + 7000..], |it| it.refused);
+        let figures =
+            format!("{layout:?}: {used} {doomed} {worst} {settled} {after} {refused_later}");
+        // A socket shows that a backlog stands, but not that it is shrinking, so the ceiling falls too far.
+        let least_used = if layout.bottleneck == Bottleneck::Socket { 0.85 } else { 0.9 };
+        let (most_settled, most_after) = match layout.clients {
+            Clients::Drop => (80.0, 100.0),
+            Clients::RetryNewest => (100.0, 100.0),
+            Clients::RetryBlindly => (150.0, 150.0),
+        };
+        assert!(used > least_used && doomed < 0.001, "{figures}");
+        assert!(worst < 1000.0 && settled < most_settled && after < most_after, "{figures}");
+        assert!(refused_later == 0.0, "{figures}");
+    }
+}
+
+#[test]
+fn a_calm_peak_is_taken_whole_though_the_node_stalls_now_and_then() {
+    for layout in layouts() {
+        let all = play(layout, |_| 0.8, |ms| f32::from(ms % 2000 < 1970));
+        assert_eq!(total(&all, |it| it.refused), 0.0, "{layout:?}");
+    }
+}
+
+#[test]
+fn a_burst_on_an_idle_node_is_taken_whole() {
+    for layout in layouts() {
+        let all = play(layout, |ms| 0.8 * f32::from(ms % 7500 > 7000), |_| 1.0);
+        assert_eq!(total(&all, |it| it.refused), 0.0, "{layout:?}");
+    }
+}
+
+#[test]
+fn a_node_that_was_slow_as_its_load_began_soon_takes_all_of_it() {
+    const START: usize = 5000;
+    for layout in layouts().filter(|it| it.clients == Clients::Drop) {
+        for (speed, cold_ms) in [(0.04, 1500), (0.12, 2000), (0.23, 3000)] {
+            let cold = START..START + cold_ms;
+            let demand = |ms| if ms < START { 0.1 } else { 0.8 };
+            let all = play(layout, demand, |ms| if cold.contains(&ms) { speed } else { 1.0 });
+            let refused_until = all.iter().rposition(|it| it.refused > 0).unwrap_or(0);
+            assert!(refused_until < cold.end + 4000, "{layout:?} {cold_ms}: {refused_until}");
+        }
+    }
+}
+
+/// The node led a quarter of this load before, and can carry twice as much.
+#[test]
+fn a_node_that_takes_over_shards_after_an_outage_soon_takes_all_their_opens() {
+    const OUTAGE: Range<usize> = 20_000..22_000;
+    let is_chosen = |it: &Layout| it.clients == Clients::RetryNewest;
+    for layout in layouts().filter(is_chosen) {
+        let demand = |ms| if ms < OUTAGE.start { 0.125 } else { 0.5 };
+        let all = play(layout, demand, |ms| f32::from(!OUTAGE.contains(&ms)));
+        let refused_until = all.iter().rposition(|it| it.refused > 0).unwrap_or(0);
+        assert!(refused_until < OUTAGE.end + 6000, "{layout:?}: {refused_until}");
+    }
+}
