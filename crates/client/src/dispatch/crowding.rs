@@ -25,9 +25,6 @@ impl Crowding {
     }
 
     pub fn can_help(self, leader: Self) -> bool {
-        static MOST: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-            std::env::var("QX_HELPER").map_or(45, |it| it.parse().unwrap())
-        });
-        self.0 < *MOST && self.0.saturating_mul(3) < leader.0.saturating_mul(2)
+        self.0.saturating_mul(3) < leader.0.saturating_mul(2)
     }
 }
