@@ -86,6 +86,31 @@ fn a_node_is_avoided_while_it_says_that_it_is_starved() {
 }
 
 #[test]
+fn a_crowded_leaders_shard_takes_a_detour_only_to_a_follower_with_room() {
+    let (mut file, now) = (file("a:1"), Instant::now());
+    file.nodes.push(file.nodes[0].clone());
+    file.nodes[1].id = 1;
+    let shard = |replicas| ShardView { lineage: 0, log: 0, lost: false, replicas };
+    let shards = vec![shard(vec![0, 1]), shard(vec![1, 0])];
+    let write_to = |shard| {
+        let mut job = backlog::tests::open(0, now);
+        job.shard = Some(shard);
+        job
+    };
+    for (own_writes, has_refused, expected) in [(10, false, 1), (60, false, 0), (10, true, 0)] {
+        let mut routes = Routes::new(&file, None, u32::MAX);
+        routes.adopt(&NetworkView { next_node: 1, shards: shards.clone(), ..view(&file) });
+        (0..100).for_each(|_| assert_eq!(routes.pick(&write_to(0), now), 0));
+        (0..own_writes).for_each(|_| assert_eq!(routes.pick(&write_to(1), now), 1));
+        if has_refused {
+            routes.note_full(1);
+        }
+        routes.note_crowding(0, crowding::Crowding(60), now);
+        assert_eq!(routes.pick(&write_to(0), now), expected, "{own_writes} {has_refused}");
+    }
+}
+
+#[test]
 fn a_removed_node_is_passed_over_though_it_still_holds_the_shard() {
     let (mut file, now) = (file("a:1"), Instant::now());
     file.nodes.push(file.nodes[0].clone());
