@@ -107,6 +107,8 @@ fn a_crowded_leaders_shard_takes_a_detour_only_to_a_follower_with_room() {
         }
         routes.note_crowding(0, crowding::Crowding(60), now);
         assert_eq!(routes.pick(&write_to(0), now), expected, "{own_writes} {has_refused}");
+        routes.note_full(1);
+        assert_eq!(routes.pick(&write_to(0), now), 0, "a refusal ends a detour");
     }
 }
 
