@@ -1,6 +1,7 @@
 //! An overload ends with its cause, though its clients retry blindly. All times are simulated.
 
 use crate::script::{Script, signer};
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
 use std::collections::BTreeMap;
