@@ -1,6 +1,6 @@
-# A ceiling on opens, built and not yet taken
+# A ceiling on opens
 
-> It lets fewer decisions expire than the pacer and takes a calm peak as well, but it misses the aims, and clients' detours seem to be why.
+> A node admits opens against the votes that they will bring. That worked only once no detour or handover brought a full node the votes of others.
 
 ## The problem
 
@@ -82,7 +82,7 @@ With a core for each node, the capacity was about 28,500. K gave 0.12%, 4,456 ms
 - One threshold cannot serve a calm node and an overloaded one. Each step that shortened the waits of an overload refused more of a calm peak.
 - Taking dead opens whenever waits were short let 8,000 a second into one node, since a client's window doubles with each round trip. Votes then waited 1 to 2 s, ten seconds after the overload. That was on the busy machine.
 
-## The design
+## The first design
 
 `flow/src/opens.rs` at `d8acbb34` opens with it. A calm node is slow to call itself full, and refuses only while it is full and the debt is a quarter above where the trouble began. A node that has refused for a second follows K, with a shorter threshold.
 The thresholds are waits that a user would notice, and the ceiling is learnt, so no constant is a rate or a machine's calm delay. The exceptions are the floors of 150 live and 50 dead opens a second for each credential and front.
@@ -128,9 +128,9 @@ In one pair of `rivals.toml`, neither refused an open. Rotations' p99 was 5,046 
 One figure may be worse. On one core, the worst open of a small client on the same credential waited 11.3, 10.4 and 3.1 s, against 6.7 and 3.2 with the pacer. We guess that an open which has been refused for four seconds then meets the rule on brief lives.
 With a credential of its own, it waited 0.7 s against 1.3.
 
-## Why it is not in the product
+## Why it was taken out once
 
-These figures came too late for the release, so `bf40dc5d` took the ceiling out, and reverting that commit brings it back. It beat the pacer in expiries and in the waits of votes in every layout, but **no run of its final form met all four aims.**
+These figures came too late for the release, so `bf40dc5d` took the ceiling out. It beat the pacer in expiries and in the waits of votes in every layout, but **no run of its final form met all four aims.**
 The one run that did, in the first round, may have been luck: equal settings differ here by a factor of five.
 
 `d8acbb34` also differs from what was measured in two constants. Its door shuts at twice the threshold, not 2.5 times, and its ceiling doubles in 3.5 s, not 4. The fluid model needed both to stay within the limits that the pacer's tests had set.
@@ -139,12 +139,70 @@ The model allows blind clients waits of 150 ms, since they reached 113 ms after 
 With it, the tests of `flow`, of the server and of the bench and recovery passed, and so did the simulator's scripts. One test of the server still assumed a limit of 50 ms. `f178ed56` changes its wait, and it was not run again.
 The simulator's 300 seeds were stopped unfinished, and nobody has checked that a seed meets the ceiling.
 
-## What to try next
+## The causes that were left
 
-1. **Stop detours in an overload.** It was the largest effect of all. Without them one core finished nearly twice its measured capacity, with 0.04% expired and votes near 500 ms, and even the pacer let only 0.35% expire.
-   When every node is full, a detour only adds the cost of forwarding. A node that turns opens away could report no crowding unless it is starved, which would reach old clients too. Those runs took 11 to 14 s to be normal, but they had no limit on dead opens yet.
-   [An earlier run](load-control.md#each-older-rule-switched-off) on five cores was worse without detours, so measure both layouts.
-2. **Trace the first five seconds.** A node counts as overloaded only after a second of refusals with no pause, and a detour may well end such a run. `a77c6ed7` has the trace, under `TRACE=1`.
-3. **Look at the handovers.** With a core each, an overload had 11 to 71 elections.
-4. **Measure the capacity for each layout, and run each setting five times.** Add blind clients again, from `35366445`. Only the fluid model has played them against the final form.
-5. **Add `overload.py` to the files that `.ci/measure` gives to mypy.** It passes `--strict`, and ruff already checks it there.
+We brought the ceiling back, and traced each node every half second. The switches are in the parent of "Remove the switches of the experiments on overload".
+The rig had five cores of a 32-core Xeon to itself, but the other cores had a load of 50 to 190, so the capacity drifted. Each row is one run, and its load ended 14 s after the overload. There were two layouts:
+
+- **One core:** five nodes on one core, against a capacity of 4,000. We measured 3,576 and 4,623.
+- **Own cores:** three nodes with a core each, against 5,500. We measured 5,274. They used the portable verifier, so that the cores that were left could generate three times that. Signatures are then the bottleneck.
+
+7. **Votes were moved to nodes that had not admitted their opens.** A ceiling bounds only the votes of its own node's opens. One node got 35,000 requests in each half second for four seconds, while it took no open.
+   Detours did that, and so did handovers for lack of CPU. Both compare how long loops wait for a core. Where all are full that swings between 50 and 95%, so some follower always seemed to have room, and a detour then lasted for seconds.
+8. **The door flapped before the node knew that it was overloaded.** That took a second of refusals with no pause. Each time that the wait dipped under the calm threshold, the ceiling stopped binding, and up to 6,000 held opens came in at once.
+9. **One threshold mixed two units.** Slow commits counted with all three of their queues, and the signatures' queue as one. So a threshold that suited one core was three times too late where signatures are the bottleneck.
+   An overshoot feeds itself, we think because members go on voting while no outcome is known, and because shed votes are sent again.
+10. **Late opens came in bursts.** Their debt faded in 2 s, so hundreds passed at once. When a node forgot its overload, 13,700 passed in half a second, and votes waited 9 s.
+11. **A node forgot an overload that was still going on,** if refusals of brief opens were all that kept it under its ceiling.
+
+| One core: each row adds to the last | Expired, % | Votes, ms | Finished, % | Normal after, s |
+|---|---:|---:|---:|---:|
+| The first design | 0.94 | 2,089 | 91 | 0 |
+| *Aside:* clients never detour | 0.028 | 721 | 98 | 12 |
+| No detour to a node that waits 45%; a node that has just refused is full sooner; full at 50 ms | 0.031 | 514 | 117 | 12 |
+| *Aside:* instead of the first, a refusing node reports 70% | 0.033 | 680 | 111 | 11 |
+| Late opens get a rate that falls with the wait; brief refusals renew an overload | 0.039 | 371 | 104 | 2 |
+| *Aside:* that, with detours as in 0.9.0 | 0.24 | 5,341 | 70 | 0 |
+
+| Own cores | Expired, % | Votes, ms | Finished, % | Normal after, s | Elections |
+|---|---:|---:|---:|---:|---:|
+| The last rules of the table above | 0.027 | 3,703 | 104 | over 14 | 36 |
+| With no detours | 0.031 | 2,949 | 102 | over 14 | 28 |
+| With detours, but full at 30 and 20 ms | 0.029 | 1,737 | 133 | 6 | 29 |
+| Both, and the door shuts from the first refusal on | 0.029 | 1,319 | 107 | 4 | 16 |
+| And a refusing node hands nothing over | 0.030 | 860 | 128 | 3 | 14 |
+| Instead of those two bans, nothing moves *to* a node that is full | 0.032 | 1,901 | 111 | 13 | 5 |
+| And a refusal ends a detour; half as many late opens | 0.027; 0.030 | 461; 1,212 | 110; 118 | 10; over 14 | 2; 8 |
+| And late opens halve at each 1 ms, not 2 | 0.030 | 1,565 | 107 | 4 | 1 |
+| *Aside:* that, with no detours | 0.031 | 1,343 | 119 | 4 | 3 |
+| *Aside:* that, full at 25 ms with a headroom of 1.1 | 0.033 | 819 | 117 | 3 | 3 |
+
+We did not take the bans. [Small machines](../speed/crowding.md) need detours, and a node that is overloaded alone must be able to hand shards to idle ones.
+
+Then a storm showed two more causes. It was a fifth of `rivals.toml`, on five cores with its generator, which is more than they carry.
+
+12. **A storm lowered the ceiling,** though opens had not caused the waits. About 36,500 opens were refused in each of three runs, against 0 and 5,758 with the pacer.
+13. **So did the foundings before it.** The calm load that followed was partly refused for 3.5 s.
+
+With both mended, one run refused none. Its bystanders' worst seconds were 1,114 and 7,111 ms, against 7,569 and 19,268 in the pacer's two runs.
+
+## The design
+
+`flow/src/opens.rs` opens with the rules. The wait that they go by is that of any *one* queue, so the same 30 and 18 ms serve both layouts. Three small rules outside it keep votes away from a full node, and none changes a message:
+
+- A node reports at most 67% of crowding. Clients want a follower with two thirds of its leader's figure, so none that waits 45% gets a detour. That reaches the clients of 0.9.0 too.
+- The Rust client takes no detour to a node that has just refused it, or to which it already sends half of what the leader gets.
+- A node that turns opens away tells its peers that its loop has no time, so none hands it a shard for load.
+
+The simulator's front asks the same function, and `scripts/overload.rs` plays three times the capacity through it with clients that retry blindly.
+
+**What lost.**
+
+- No headroom for a debt that is rising fast ("Try a ceiling with no headroom for a surge"). A calm load that has just begun looks the same, and the fluid model refused 5,017 of its opens. A headroom of 1.15 failed the test of a hiccup.
+- Letting each refused late open earn an eighth of a place, so that a blind client's backlog drains. It finished 84% against 73, and was still not normal for 9 s.
+
+**Wrong guesses.** The first attempt's advice was that a refusing node should report no crowding. That would have made it everyone's helper, so it was not run. We also blamed the last slow onsets on detours, but they are as slow without them.
+
+## The last runs
+
+They are still being made.
