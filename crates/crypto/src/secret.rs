@@ -120,10 +120,13 @@ impl SecretKey {
         })
     }
 
-    /// What [`Self::sign`] gives for each message, several times as fast for many.
-    pub fn sign_all(&self, messages: &[&[u8]]) -> Vec<Signature> {
+    /// What [`Self::sign`] gives for each message, several times as fast for many. `checker` verifies each
+    /// signature before it is returned.
+    pub fn sign_all(&self, messages: &[&[u8]], checker: &crate::BulkVerifier) -> Vec<Signature> {
         let together = match &self.0 {
-            Scheme::Ed25519(key) => crate::signing::sign_all(Engine::chosen(), key, messages),
+            Scheme::Ed25519(key) => {
+                crate::signing::sign_all(Engine::chosen(), key, messages, checker)
+            }
             _ => None,
         };
         together.unwrap_or_else(|| messages.iter().map(|message| self.sign(message)).collect())

@@ -30,14 +30,12 @@ static BASE: LazyLock<Vec<Row>> = LazyLock::new(|| {
     tables.pop().flatten().expect("the base point is on the curve")
 });
 
-/// A process signs with few keys.
-static CHECKER: LazyLock<BulkVerifier> = LazyLock::new(|| BulkVerifier::new(1 << 20));
-
 /// `None` leaves the messages to dalek.
 pub(crate) fn sign_all(
     engine: Engine,
     key: &SigningKey,
     messages: &[&[u8]],
+    checker: &BulkVerifier,
 ) -> Option<Vec<Signature>> {
     if engine.0.lanes() == 1 || messages.len() < LEAST_MESSAGES {
         return None;
@@ -46,7 +44,7 @@ pub(crate) fn sign_all(
     let key = &PublicKey(Encoded::Ed25519(key.verifying_key().to_bytes()));
     let claims = signatures.iter().zip(messages);
     let claims = claims.map(|(signature, message)| Claim { key, message, signature });
-    let is_right = !CHECKER.verify(&Vec::from_iter(claims)).contains(&false);
+    let is_right = !checker.verify(&Vec::from_iter(claims)).contains(&false);
     assert!(is_right, "a signature came out wrong, and would give the key away");
     Some(signatures)
 }
@@ -96,13 +94,17 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(0);
         let bytes: Vec<u8> = (0..400).map(|_| rng.random()).collect();
         for engine in Engine::available() {
+            let checker = BulkVerifier::on(engine, 1 << 20);
             for count in (0..40).chain([300]) {
                 let key = SigningKey::from_bytes(&rng.random());
                 let messages = (0..count).map(|_| &bytes[..rng.random_range(0..400)]);
                 let messages = Vec::from_iter(messages);
                 let expected = messages.iter().map(|it| Signature::from(key.sign(it).to_bytes()));
                 let is_ours = engine.name() != "portable" && count >= LEAST_MESSAGES;
-                assert_eq!(sign_all(engine, &key, &messages), is_ours.then(|| expected.collect()));
+                assert_eq!(
+                    sign_all(engine, &key, &messages, &checker),
+                    is_ours.then(|| expected.collect())
+                );
             }
         }
     }

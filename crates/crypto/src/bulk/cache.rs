@@ -223,7 +223,7 @@ impl Cache {
     }
 
     /// Hot keys with no wide table and room for one, if `lanes` are hot: so many are built for the
-    /// price of one.
+    /// price of one. A key that has a whole set of lanes to itself, as in a page of receipts, waits for no other.
     pub fn promotions(&self, owners: &[Option<&Owner>], era: Era, lanes: usize) -> Vec<Promotion> {
         let is_due = |owner: &&Owner| owner.wide_slot == NONE && owner.heat(era) >= HOT;
         let mut hot = Vec::from_iter(owners.iter().flatten().copied().filter(is_due));
@@ -231,7 +231,10 @@ impl Cache {
         hot.dedup_by_key(|owner| owner.slot);
         // Other threads change the heat, and a sort panics if its keys change under it.
         hot.sort_by_cached_key(|owner| !owner.heat(era));
-        let Some(hot) = hot.get(..lanes) else { return Vec::new() };
+        let is_first = |it: &&Owner| hot.first().is_some_and(|hot| hot.slot == it.slot);
+        let is_alone =
+            owners.len() >= lanes && owners.iter().all(|it| it.as_ref().is_some_and(is_first));
+        let Some(hot) = hot.get(..if is_alone { 1 } else { lanes }) else { return Vec::new() };
         // No other thread builds them too, and if there is no room they do not ask again at once.
         hot.iter().for_each(|owner| owner.set_heat(era, WARM));
         let len = self.wide_owners.len();
@@ -337,6 +340,16 @@ mod tests {
         assert_eq!(holders(&cache)[1], [2, 3, 4, 5]);
         heat_up(&mut cache, 10..12, 4);
         assert_eq!(holders(&cache)[1], [4, 5, 10, 11]);
+    }
+
+    #[test]
+    fn one_hot_key_is_promoted_only_if_it_fills_the_lanes_alone() {
+        let mut cache = with_room(9, 4);
+        (0..2).for_each(|n| cache.admit([n; 32], &rows(Shape::NARROW, n)));
+        let [hot, cold] = [0, 1].map(|n| cache.find(&[n; 32]));
+        hot.unwrap().set_heat(Era(0), HOT);
+        let count = |owners: &[_]| cache.promotions(owners, Era(0), 4).len();
+        assert_eq!([count(&[hot; 3]), count(&[hot, hot, hot, cold]), count(&[hot; 4])], [0, 0, 1]);
     }
 
     #[test]
