@@ -14,6 +14,10 @@ const MAX_WAITERS: usize = 100_000;
 /// How often the cache behind inboxes and feeds drops what they no longer use.
 const SWEEP_MS: u64 = 1000;
 
+/// The last two kinds of interest. All before outcomes are in events.
+const KEYS: usize = 4;
+const OUTCOMES: usize = 5;
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Interest {
     Item(Id),
@@ -28,6 +32,18 @@ enum Interest {
 }
 
 impl Interest {
+    /// Its place in [`Waiters::counts`].
+    fn kind(&self) -> usize {
+        match self {
+            Self::Item(_) => 0,
+            Self::Committee(_) => 1,
+            Self::Open(_) => 2,
+            Self::Governance => 3,
+            Self::Key(_) => KEYS,
+            Self::Outcome(_) => OUTCOMES,
+        }
+    }
+
     /// Empty for a request that never waits. One that starts from now does not, since it would
     /// start from a later place if it were sent again.
     fn of(request: &Request) -> Vec<Self> {
@@ -93,10 +109,8 @@ pub(super) struct Waiters {
     by_deadline: BTreeMap<Place, (Pending, Vec<Interest>)>,
     by_interest: HashMap<Interest, BTreeSet<Place>>,
     forwarded: HashMap<(NodeId, u64), Place>,
-    /// Waiters on keys make each event cost a lookup per member, and those on outcomes a second
-    /// pass, so they are counted.
-    on_keys: usize,
-    on_outcomes: usize,
+    /// The interests of each kind. An entry's first event wakes every stream, and the rest then need no lookups.
+    counts: [usize; OUTCOMES + 1],
     count: u64,
     seen: Quiet,
     sweep_at: u64,
@@ -108,8 +122,7 @@ impl Waiters {
             by_deadline: BTreeMap::new(),
             by_interest: HashMap::new(),
             forwarded: HashMap::new(),
-            on_keys: 0,
-            on_outcomes: 0,
+            counts: Default::default(),
             count: 0,
             seen: Quiet::of(state),
             sweep_at: 0,
@@ -155,18 +168,10 @@ impl Waiters {
         self.count += 1;
         self.forwarded.extend(forwarded_as(&pending).map(|it| (it, place)));
         for interest in &interests {
-            self.counter_of(interest).into_iter().for_each(|count| *count += 1);
+            self.counts[interest.kind()] += 1;
             self.by_interest.entry(*interest).or_default().insert(place);
         }
         self.by_deadline.insert(place, (pending, interests));
-    }
-
-    fn counter_of(&mut self, interest: &Interest) -> Option<&mut usize> {
-        match interest {
-            Interest::Key(_) => Some(&mut self.on_keys),
-            Interest::Outcome(_) => Some(&mut self.on_outcomes),
-            _ => None,
-        }
     }
 
     /// Removes the waiters that have news, or whose time is up.
@@ -188,6 +193,9 @@ impl Waiters {
         // All decisions of an epoch concern the same keys, and a large one has a thousand.
         let mut epochs = HashSet::default();
         for (cursor, event) in events {
+            if self.counts[..OUTCOMES] == [0; OUTCOMES] {
+                break;
+            }
             let committee = event.epoch.committee();
             let (item, kind) = match event.change {
                 Change::Item { id, outcome, .. } if outcome != Outcome::Open => {
@@ -201,7 +209,7 @@ impl Waiters {
             let is_decision =
                 matches!(event.change, Change::Item { subject: Subject::Decision, .. });
             let wakes_keys =
-                self.on_keys > 0 && (!is_decision || epochs.insert(event.epoch.hash()));
+                self.counts[KEYS] > 0 && (!is_decision || epochs.insert(event.epoch.hash()));
             let keys = event.keys().take(if wakes_keys { usize::MAX } else { 0 });
             let interests = keys.map(|key| Interest::Key(*key)).chain(item.map(Interest::Item));
             for interest in
@@ -211,7 +219,10 @@ impl Waiters {
             }
             before.events = cursor;
         }
-        for committee in ended.take(if self.on_outcomes > 0 { usize::MAX } else { 0 }) {
+        for committee in ended {
+            if self.counts[OUTCOMES] == 0 {
+                break;
+            }
             self.take(Interest::Outcome(None), before, &mut woken);
             self.take(Interest::Outcome(Some(committee)), before, &mut woken);
         }
@@ -224,6 +235,9 @@ impl Waiters {
     }
 
     fn take(&mut self, interest: Interest, quiet: Quiet, woken: &mut Vec<(Pending, Quiet)>) {
+        if self.counts[interest.kind()] == 0 {
+            return;
+        }
         for place in self.by_interest.remove(&interest).unwrap_or_default() {
             woken.push((self.remove(place), quiet));
         }
@@ -236,7 +250,7 @@ impl Waiters {
             self.forwarded.remove(&name);
         }
         for interest in &interests {
-            self.counter_of(interest).into_iter().for_each(|count| *count -= 1);
+            self.counts[interest.kind()] -= 1;
             let places = self.by_interest.get_mut(interest);
             if places.is_some_and(|places| places.remove(&place) && places.is_empty()) {
                 self.by_interest.remove(interest);
@@ -248,7 +262,7 @@ impl Waiters {
     pub fn drain(&mut self) -> impl Iterator<Item = Pending> + use<> {
         self.by_interest.clear();
         self.forwarded.clear();
-        (self.on_keys, self.on_outcomes) = (0, 0);
+        self.counts = Default::default();
         std::mem::take(&mut self.by_deadline).into_values().map(|(pending, _)| pending)
     }
 }
