@@ -165,7 +165,7 @@ async fn each_bulk_submission_is_answered_once_across_a_failover() {
 }
 
 #[tokio::test]
-async fn a_backlog_stays_in_the_client_and_leaves_governance_first_and_opens_last() {
+async fn a_backlog_stays_in_the_client_holds_up_no_governance_and_leaves_opens_last() {
     let cluster = Cluster::of(1).await;
     cluster.script(0, |_| None);
     let (mock, client) = (&cluster.nodes[0].mock, cluster.client().await);
@@ -176,14 +176,28 @@ async fn a_backlog_stays_in_the_client_and_leaves_governance_first_and_opens_las
     sender.submit(last.map(|request| Submission { tag: 5000, request, via: None }));
     // This shares the stream but not the window, so it follows whatever was sent.
     client.network().await.unwrap();
-    assert_eq!(cluster.seen(), [4096]);
+    mock.until_seen(4096 + 1).await;
+    assert_eq!(cluster.seen(), [4096 + 1]);
+    assert!(mock.seen().iter().any(Request::is_governance));
 
     cluster.script(0, |_| Some(counted(0)));
     mock.release();
     assert!(gather(&mut answers, 5003).await.iter().all(|finished| finished.answer.is_ok()));
     let seen = mock.seen();
-    assert!(seen[4096..4096 + 512].iter().any(Request::is_governance));
     assert!(matches!(seen[5001..], [Request::Committee { .. }, Request::Open(_)]));
+}
+
+#[tokio::test]
+async fn governance_that_a_node_holds_back_keeps_no_vote_on_a_decision_from_being_sent() {
+    let cluster = Cluster::of(1).await;
+    cluster.script(0, |it| (!it.is_governance()).then(|| counted(0)));
+    let client = cluster.client().await;
+    let (sender, mut answers) = client.bulk();
+    let request = Request::Propose(proposal(&genesis()).into());
+    sender.submit((0..5000).map(|tag| Submission { tag, request: request.clone(), via: None }));
+    sender.submit(votes(10));
+    let is_counted = |it: &Finished| it.answer == Ok(Reply::Voted(TALLY));
+    assert!(gather(&mut answers, 10).await.iter().all(is_counted));
 }
 
 #[tokio::test]
