@@ -49,6 +49,7 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | A message of consensus, and an append's `attempt` | The last, and bit 61 | `Accepted`, and the leader's request for it | `SHARED_ACCEPTANCES` |
 | A wave's question | The next free | `PromiseToWeak` | `LAST_RESORTS` |
 | A witness's state of a shard | A byte that trails it | Its timeline was given up | None, since 0.9.0 ignores it |
+| The hint that begins an entry | `(2, 0)` | It has signatures that every replica checks | An entry of level 8 |
 | A vote's effect | The weight 0 | A revoked key's approval that waits for the deadline. `v8::Added` lists those in `deferred` | The log's first entry of level 8 |
 | A witness's directory | A tail, written only if it is not empty | The newest hold of each committee, and the newest record of outcomes | |
 | Order | 13 in signed bytes | `Intent`, which no client can send (E33) | `AGREED_GIVE_UPS` |

@@ -88,6 +88,8 @@ The 60 refused opens of earlier runs were no overload. A rotation had overtaken 
 
 ## What is left
 
+[A later profile](signatures-off-the-loop.md#why-a-vote-is-not-logged-as-a-seat) spoke against the first and third of the steps below.
+
 The aim for bystanders is three times calm, and they get four to seven times. A loop runs for 38% of its time before the storm and about 90% in it. No function has over 6% of that: it is waits for memory, copies and the allocator.
 
 1. Log a vote on a proposal as a seat and a weight, so that a follower visits no epoch. Applying and decoding commands is about a third of the storm's share of a loop.

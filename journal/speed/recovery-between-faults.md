@@ -85,3 +85,5 @@ We logged each front's queue in level 8's runs. The loops are full, so commits a
 **We did not find why it was exactly 6,666 twice.** Our first guess was that one lane of nine had lost all its 834 committees, but the generator has eleven. The meter is for each front, so a node whose busy connections fall on one front gets half the rate. The workload's seed fixes which committees each connection carries, so two runs could lose the same whole set. That is a guess: no run of ours lost over 123 while we logged.
 
 Two things are left for the work on storms, and both builds have them. The meter should be the node's, and not each front's. And in five of these twelve runs, the bystanders' worst second had a p99 of 1.8 to 3.9 s, against about 0.2 s in the others.
+
+The second was probably [the client's window](signatures-off-the-loop.md#the-client-held-up-its-own-decisions).
