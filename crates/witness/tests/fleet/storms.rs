@@ -1,6 +1,7 @@
 //! What a storm of rotations costs each witness, and what becomes of it without its collector.
 
-use quorate_protocol::NodeId;
+use quorate_protocol::ledger::Head;
+use quorate_protocol::{NodeId, ShardId};
 use rand::Rng;
 
 use crate::world::{Link, Traffic, World};
@@ -17,9 +18,13 @@ fn fleet(nodes: u32) -> World {
 
 /// Rotates for a second, and returns how long the last rotation then took.
 fn storm(world: &mut World, per_second: u32) -> u64 {
+    storm_of(world, per_second, World::rotate)
+}
+
+fn storm_of(world: &mut World, per_second: u32, rotate: fn(&mut World, ShardId) -> Head) -> u64 {
     for ms in 0..1000 {
         let due = ms * per_second / 1000..(ms + 1) * per_second / 1000;
-        due.for_each(|nth| _ = world.rotate(nth % SHARDS));
+        due.for_each(|nth| _ = rotate(world, nth % SHARDS));
         world.run(1);
     }
     world.expect_within(10_000, "the storm", |it| it.shards.iter().all(|it| it.is_at_rest()))
@@ -37,6 +42,18 @@ fn twenty_five_times_the_rotations_cost_at_most_half_as_many_packets_and_syncs_a
         [packets, syncs]
     });
     assert!([0, 1].iter().all(|&at| 2 * fast[at] <= 3 * slow[at]));
+}
+
+#[test]
+fn a_storm_of_seals_costs_a_third_fewer_syncs_and_at_most_three_times_the_packets() {
+    let mut world = fleet(100);
+    let [plain, sealed] = [World::rotate, World::seal].map(|rotate| {
+        storm_of(&mut world, 500, rotate);
+        world.traffic = Traffic::default();
+        storm_of(&mut world, 500, rotate);
+        [world.traffic.syncs, world.traffic.packets]
+    });
+    assert!(3 * sealed[0] <= 2 * plain[0] && sealed[1] <= 3 * plain[1], "{plain:?} {sealed:?}");
 }
 
 #[test]
