@@ -1,6 +1,7 @@
 //! Rotations that are witnessed first, and activated afterwards.
 
 use crate::script::Script;
+use quorate_protocol::fleet::Order;
 use quorate_protocol::*;
 use quorate_sim::{Lane, Scenario};
 use rand::rngs::SmallRng;
@@ -23,6 +24,18 @@ fn slow_witnesses(script: &mut Script, nodes: &[NodeId], sync_ms: u64) {
     for &node in nodes {
         script.world.machine(node).slow_lanes_ms.insert(Lane::Witness, sync_ms);
     }
+}
+
+/// The member stays, so an open or a report fits both epochs.
+fn last_vote_of_an_edit(script: &mut Script, node: NodeId) -> Request {
+    let (key, member) = quorate_sim::operator(1);
+    let next = Config { max_life_ms: 600_000, ..Config::new(vec![member], 1) };
+    let Request::Open(open) = script.decision(node).0 else { unreachable!() };
+    let next = script.epoch.successor(next).unwrap().into();
+    let proposal = Proposal { next, proposer: key.public_key(), terms: open.body.terms };
+    let vote = Vote::sign(Subject::Proposal, &script.epoch, proposal.id(), Choice::Approve, key);
+    script.insist(node, Request::Propose(Box::new(proposal.sign(key)))).unwrap();
+    Request::Vote(vote)
 }
 
 fn epoch_in(answer: &Answer) -> Option<EpochNumber> {
@@ -103,17 +116,9 @@ fn the_mark_outlasts_the_restart_of_all_who_had_it() {
 #[test]
 fn an_open_in_a_lost_tail_does_not_come_back_under_the_epoch_before_a_seal() {
     let (mut script, shard) = sealing(9, 1);
-    let member = quorate_sim::operator(1);
-    let next = Config { max_life_ms: 600_000, ..Config::new(vec![member.1], 1) };
-    let (open, _) = script.decision(shard[0]);
-    let Request::Open(signed) = &open else { unreachable!() };
-    let next = script.epoch.successor(next).unwrap().into();
-    let proposal = Proposal { next, proposer: member.0.public_key(), terms: signed.body.terms };
-    let vote =
-        Vote::sign(Subject::Proposal, &script.epoch, proposal.id(), Choice::Approve, member.0);
-    script.insist(shard[0], Request::Propose(Box::new(proposal.sign(member.0)))).unwrap();
+    let (open, vote) = (script.decision(shard[0]).0, last_vote_of_an_edit(&mut script, shard[0]));
     slow_witnesses(&mut script, &shard[1..], 1000);
-    script.world.submit(shard[0], CONSENT, Request::Vote(vote));
+    script.world.submit(shard[0], CONSENT, vote);
     script.world.sleep(200);
     script.send_to_be_logged(shard[0], std::slice::from_ref(&open), 10);
     script.world.isolate(&shard[..1]);
@@ -129,67 +134,138 @@ fn an_open_in_a_lost_tail_does_not_come_back_under_the_epoch_before_a_seal() {
     assert_eq!(script.insist(shard[0], open), Err(Refusal::Interrupted));
 }
 
-/// Each seed strikes at another moment of a rotation, while all nodes are asked for the epoch all the time.
-#[test]
-fn no_answer_goes_back_whenever_a_fault_meets_a_seal() {
-    for seed in 0..150 {
-        let rng = &mut SmallRng::seed_from_u64(seed);
-        let (mut script, shard) = sealing(*[5, 7, 9].choose(rng).unwrap(), seed);
-        let (all, (_, consent)) = (script.others(&[]), script.prepare_rotation(shard[0]));
-        for &node in &all {
-            slow_witnesses(&mut script, &[node], *[0, 0, 3, 10].choose(rng).unwrap());
-        }
-        script.world.submit(shard[0], CONSENT, consent);
-        let (mut shown, mut floors) = (1, BTreeMap::from([(CONSENT, 2)]));
-        let strikes_at = rng.random_range(0..40);
-        for step in 0..160 {
-            if step == strikes_at {
-                strike(&mut script, &shard, rng);
-            } else if step == 110 {
-                script.world.cuts.clear();
-                all.iter().for_each(|it| {
-                    _ = script.world.is_up(*it) || {
-                        script.start(&[*it]);
-                        true
-                    }
-                });
-            }
-            let list = Request::Committees { key: None, after: None, limit: 9 };
-            for (nth, request) in (0..).zip([list, script.reading()]) {
-                floors.insert(CONSENT + 1 + 2 * step + nth, shown);
-                script.world.submit(
-                    *all.choose(rng).unwrap(),
-                    CONSENT + 1 + 2 * step + nth,
-                    request,
-                );
-            }
-            let until = script.world.now() + if step < 60 { 1 } else { 50 };
-            while script.world.now() < until {
-                for (ticket, answer) in script.world.advance(until) {
-                    let Some(epoch) = epoch_in(&answer) else { continue };
-                    assert!(
-                        epoch >= floors[&ticket],
-                        "seed {seed}: an answer went back to {epoch}"
-                    );
-                    shown = shown.max(epoch);
+/// What the clients of a run have been told.
+#[derive(Default)]
+struct Told {
+    newest: EpochNumber,
+    /// By ticket: the newest epoch when it was sent, and the open that it carries.
+    asked: Vec<(EpochNumber, Option<Id>)>,
+    captured: BTreeMap<Id, EpochNumber>,
+    hashes: BTreeMap<EpochNumber, quorate_crypto::Hash>,
+    written_off: Vec<NodeId>,
+}
+
+impl Told {
+    fn ask(&mut self, script: &mut Script, node: NodeId, request: Request) {
+        let id = if let Request::Open(open) = &request { Some(open.body.id()) } else { None };
+        // A retry, or the first answer to an open that was sent earlier, may show an older epoch.
+        let is_read = matches!(request, Request::Committee { .. } | Request::Committees { .. });
+        script.world.submit(node, self.asked.len() as u64, request);
+        self.asked.push((if is_read { self.newest } else { 0 }, id));
+    }
+
+    fn listen(&mut self, script: &mut Script, span_ms: u64) {
+        let until = script.world.now() + span_ms;
+        while script.world.now() < until {
+            for (ticket, answer) in script.world.advance(until) {
+                let Some(number) = epoch_in(&answer) else { continue };
+                let (floor, id) = self.asked.get(ticket as usize).copied().unwrap_or_default();
+                assert!(number >= floor, "an answer went back to {number}");
+                self.newest = self.newest.max(number);
+                if let Some(id) = id {
+                    assert_eq!(*self.captured.entry(id).or_insert(number), number, "two epochs");
                 }
+                let hash = match &answer {
+                    Ok(Reply::Committee(view)) => view.epoch.hash(),
+                    Ok(Reply::Proposal(view)) => view.proposal.body.next.hash(),
+                    _ => continue,
+                };
+                assert_eq!(*self.hashes.entry(number).or_insert(hash), hash, "the chain forked");
             }
         }
-        assert!(script.read(shard[0]).0 >= shown, "seed {seed}: the shard went back");
     }
 }
 
-fn strike(script: &mut Script, shard: &[NodeId], rng: &mut SmallRng) {
-    let all = script.others(&[]);
-    let most = (all.len() - 1) / 2;
-    let some = Vec::from_iter(all.choose_multiple(rng, most).copied());
-    match rng.random_range(0..7) {
+/// Each seed strikes at another moment of a rotation, while all nodes are asked for the epoch all the time.
+/// `SEAL_SEEDS=1000..2000` runs other seeds.
+#[test]
+fn no_answer_goes_back_whenever_a_fault_meets_a_seal() {
+    let seeds = std::env::var("SEAL_SEEDS").unwrap_or("0..150".into());
+    let (first, end) = seeds.split_once("..").expect("SEAL_SEEDS is FIRST..END");
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        assert!(std::panic::catch_unwind(|| play(seed)).is_ok(), "seed {seed} failed");
+    }
+}
+
+fn play(seed: u64) {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let (mut script, shard) = sealing(*[7, 9].choose(rng).unwrap(), seed);
+    let (script, mut told) = (&mut script, Told::default());
+    let (all, vote) = (script.others(&[]), last_vote_of_an_edit(script, shard[0]));
+    let opens = [(); 3].map(|()| script.decision(shard[0]).0);
+    for &node in &all {
+        slow_witnesses(script, &[node], *[0, 0, 3, 10].choose(rng).unwrap());
+    }
+    // The fleet then has the link long before the shard may activate it.
+    if rng.random_bool(0.4) {
+        slow_witnesses(script, &shard[1..], *[300, 1500].choose(rng).unwrap());
+    }
+    told.ask(script, shard[0], vote);
+    let (strikes_at, mut copies) = (rng.random_range(0..40), Vec::new());
+    for step in 0..150 {
+        if step == strikes_at {
+            copies = strike(script, &mut told, &shard, &opens[0], rng);
+        } else if step == 105 {
+            script.world.cuts.clear();
+            script.restore(&copies);
+            let standing = script.others(&told.written_off);
+            let down = Vec::from_iter(standing.into_iter().filter(|it| !script.world.is_up(*it)));
+            script.start(&down);
+        }
+        let list = Request::Committees { key: None, after: None, limit: 9 };
+        let open = opens.choose(rng).filter(|_| step > strikes_at && step % 8 == 0).cloned();
+        for request in [list, script.reading()].into_iter().chain(open) {
+            told.ask(script, *all.choose(rng).unwrap(), request);
+        }
+        told.listen(script, if step < 50 { 1 } else { 60 });
+    }
+    let outsider = script.others(&shard)[0];
+    assert!(script.read(outsider).0 >= told.newest, "the fleet went back");
+}
+
+/// Returns the copies of disks that are to be put back later.
+fn strike(
+    script: &mut Script,
+    told: &mut Told,
+    shard: &[NodeId],
+    open: &Request,
+    rng: &mut SmallRng,
+) -> Vec<(NodeId, quorate_store::SimImage)> {
+    let (all, others) = (script.others(&[]), script.others(shard));
+    let some = Vec::from_iter(all.choose_multiple(rng, 3).copied());
+    match rng.random_range(0..12) {
         0 => script.cut_power(&shard[..1]),
-        1 => script.cut_power(&shard[..most.min(3)]),
-        2 => script.world.isolate(&shard[..most.min(3)]),
+        1 => script.cut_power(shard),
+        2 => script.world.isolate(shard),
         3 => script.world.isolate(&shard[..1]),
         4 => script.world.isolate(&some),
         5 => script.restart(&some),
-        _ => script.restart(&all),
+        6 => script.restart(&all),
+        7 => {
+            let key = quorate_sim::operator(1).0;
+            let report = Report::sign(&script.epoch, key.public_key(), key);
+            told.ask(script, shard[0], Request::Report(Box::new(report)));
+        }
+        8 => {
+            let later = [(); 4].map(|()| script.world.add_machine(all.clone()));
+            let put = later.map(quorate_sim::node).into();
+            let order = Order::ChangeRoster { from_version: 0, put, remove: Vec::new() };
+            told.ask(script, shard[0], script.sign_order(order));
+        }
+        9 => {
+            told.written_off = shard.into();
+            script.cut_power(shard);
+            script.order(others[0], Order::WriteOff { nodes: shard.into() }).unwrap();
+            let rebuild = script.rebuild(others[0], &others);
+            script.order(others[0], rebuild).unwrap();
+        }
+        10 => return script.back_up(shard),
+        _ => {
+            script.send_to_be_logged(shard[0], std::slice::from_ref(open), 1);
+            script.world.isolate(&shard[..1]);
+            script.world.sleep(20);
+            return script.back_up(shard);
+        }
     }
+    Vec::new()
 }

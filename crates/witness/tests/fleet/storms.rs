@@ -44,8 +44,9 @@ fn twenty_five_times_the_rotations_cost_at_most_half_as_many_packets_and_syncs_a
     assert!([0, 1].iter().all(|&at| 2 * fast[at] <= 3 * slow[at]));
 }
 
+/// Most nodes of so small a fleet lead a shard, and sync its records out of turn.
 #[test]
-fn a_storm_of_seals_costs_a_third_fewer_syncs_and_at_most_three_times_the_packets() {
+fn a_storm_of_seals_costs_fewer_syncs_and_at_most_half_as_many_packets_again() {
     let mut world = fleet(100);
     let [plain, sealed] = [World::rotate, World::seal].map(|rotate| {
         storm_of(&mut world, 500, rotate);
@@ -53,7 +54,10 @@ fn a_storm_of_seals_costs_a_third_fewer_syncs_and_at_most_three_times_the_packet
         storm_of(&mut world, 500, rotate);
         [world.traffic.syncs, world.traffic.packets]
     });
-    assert!(3 * sealed[0] <= 2 * plain[0] && sealed[1] <= 3 * plain[1], "{plain:?} {sealed:?}");
+    assert!(
+        10 * sealed[0] <= 9 * plain[0] && 2 * sealed[1] <= 3 * plain[1],
+        "{plain:?} {sealed:?}"
+    );
 }
 
 #[test]
