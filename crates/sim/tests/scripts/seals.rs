@@ -233,7 +233,7 @@ fn strike(
 ) -> Vec<(NodeId, quorate_store::SimImage)> {
     let (all, others) = (script.others(&[]), script.others(shard));
     let some = Vec::from_iter(all.choose_multiple(rng, 3).copied());
-    match rng.random_range(0..12) {
+    match rng.random_range(0..15) {
         0 => script.cut_power(&shard[..1]),
         1 => script.cut_power(shard),
         2 => script.world.isolate(shard),
@@ -260,6 +260,8 @@ fn strike(
             script.order(others[0], rebuild).unwrap();
         }
         10 => return script.back_up(shard),
+        // The mark reaches the fleet, and the activation no follower.
+        11..14 => script.world.cuts.extend(shard[1..].iter().map(|it| (shard[0], *it))),
         _ => {
             script.send_to_be_logged(shard[0], std::slice::from_ref(open), 1);
             script.world.isolate(&shard[..1]);
