@@ -205,4 +205,38 @@ The simulator's front asks the same function, and `scripts/overload.rs` plays th
 
 ## The last runs
 
-They are still being made.
+These ran the rules of `03d335b6` on the same rig, against 0.9.0. Our build had a trace and no optimisation across crates, and 0.9.0 was the released one, so ours was the slower. Each figure is one run.
+
+| Layout | Rule | Expired, % | Votes, ms | Finished, % | Normal after, s |
+|---|---|---|---|---|---|
+| One core | The pacer | 6.0; 15.2 | 7,504; 24,904 | 172; 114 | over 14; over 14 |
+| | **The ceiling** | 0.037; 0.055 | 705; 864 | 102; 101 | over 14 (a); 0 |
+| | The ceiling, blind clients | 0.032 | 594 | **74** | 0 |
+| One core, three credentials | The pacer | 7.8 | 16,253 | 142 | over 14 |
+| | **The ceiling** | 0.036 | 545 | 86 (b) | 0 |
+| Own cores | The pacer, seed 1 | 0.029 | 1,835 | 100 | 3 |
+| | **The ceiling,** seeds 1 to 3 | 0.025; 0.046; 0.026 | 635; **2,703; 2,441** | 107; 94; 103 | **4**; 3; 3 |
+
+(a) The generator lagged by 234 ms, and the bystander's waits were normal. (b) That is of 4,000. With three credentials we measured a capacity of 3,327, of which it is 103%.
+
+On own cores, opens from 5 s after the overload waited 116 to 367 ms, against 13,697 with the pacer. Four more runs are left out, since builds ran on the rig's cores: the ceiling's third seed on one core, with one and with three credentials, and the pacer's second and third on own cores.
+In the first of those the generator lagged by 6 s, and 13% expired. A node cannot see votes that are held up in their client.
+
+| Opens refused of a calm load | The peak | The bursts |
+|---|---|---|
+| One core, with one and with three credentials | 0; 0 | 0; 0 |
+| Own cores | **11,665 of 97,327,** and 0 with a slightly earlier form | 0; 0 |
+
+In the run that refused, signatures waited 130 to 310 ms at loads that the same nodes carried with ease in other seconds. We suspect the busy machine, and once a detour. The pacer sheds from 50 ms, but it was not run beside that one.
+
+## What it still misses
+
+**The aims were not met three times in each layout.** It was taken because it ends the lasting failure on one core, and finds its feet sooner on own cores. Five nodes with cores of their own and the fast verifier have not been measured.
+
+- **The first four seconds on own cores.** The hottest node has taken too much by the time that any queue shows it, and a calm node then allows a quarter more. Once votes wait 400 ms they are shed and sent again, which doubles the requests. Less headroom refused calm loads in the model.
+- **Normal waits within 3 s.** Opens that are under 4 s old are still alive, and clients rightly retry them. The node runs at its ceiling until they are gone, and on own cores its votes then wait over 100 ms.
+- **Blind clients finish only three quarters.** They were refused 90,000 times a second, which takes much of one core. They send late opens first, so their own live ones starve until those have drained.
+- **A client that resubmits the same open every 2 s** makes stale opens look newest to the Rust client, and their refusals narrow its window. With an earlier form it finished 85%, and 1.9% expired once the rule on brief lives had ended.
+- **A small client on the overloaded credential** can be refused for four seconds, and then meets the rule on brief lives. Its worst open waited 10 s in most runs with one credential, against 2 to 10 s with the pacer. With its own credential it waited under 0.7 s.
+- **The pacer finished more on one core,** since seconds of backlog make large batches.
+- The stricter detours and handovers have not run on a fleet of small machines, and nobody has counted how many random seeds meet the ceiling.
