@@ -1,6 +1,6 @@
 # Taking a storm's signatures off the loop
 
-> Spare threads decode and check an entry while it is committed, and the loop never waits for them. A proposal's vote is still logged whole, since seats, sheaves and a tally would save a twentieth of a loop and put the check back on it.
+> Spare threads decode and check an entry while it is committed, and the loop never waits for them. That halves the rotations' tail in a storm, and misses the goal. A proposal's vote is still logged whole, since seats, sheaves and a tally would save a twentieth of a loop and put the check back on it.
 
 ## The problem
 
@@ -91,9 +91,23 @@ Three builds ran side by side, each with three nodes and a tenth of the storm, o
 Four more pairs at half that storm, before and after the first change, gave rotations 0.38 and 0.34 s, 9.0 and 4.8, 10.0 and 4.5, and 7.2 and 5.4. So no pair of seven was worse for rotations.
 Part of that is unfair to the older build: on a machine that is shared by thread, more threads get more of it. The sum of the CPU is between 0.1 s lower and 1.2 s higher, which we did not trace.
 
+## On a quiet machine
+
+These are two runs of `python measure/troubles.py BINARY rivals` at `29fa3df8`, which has the first change alone. The second ran under `perf`. Waits are in ms.
+
+| | Calm | Bystanders' worst second | Rotations' p99 |
+|---|---|---|---|
+| The goal | | Three times calm | 250 |
+| 0.9.0, on another day and with the storm at second 20 | | 200 to 3,900 | 4,700 to 6,800 |
+| `29fa3df8` | 20; 18 | 137; 132 | 2,834; 1,991 |
+
+**So the goal is missed.** The loop was 92 to 98% busy for six seconds, which is where 0.8.0 was. Its profile is flat: copies and waking other threads have 5% each, two loops over iterators 4.4 and 4.1%, and comparing bytes and allocating 3% each. `Epoch::seat_of`, `proposal_of` and `ShardState::cost` have 5.4% together.
+We had hoped that the decoding's departure would leave room, and it did not. A loop this full turns a few percent into seconds, so the twentieth that seats, sheaves and a tally would save is worth more than it looked. Those estimates also come from a profile that forwarding and a busy machine had diluted.
+
 ## What is left
 
-- The waits on a quiet machine, and on three cores of one, are not in this entry yet. `python measure/troubles.py BINARY rivals newcomers waves` gives the first. We wrote `waves.toml` after the changes to the nodes, and tuned nothing for it.
+- The next cut is the leader's. It finds a vote's proposal by its id about eight times, to price, prepare and answer it, and each time through a hash table and a tree. A serial that travelled with the request would make that once. This is read from the code, and not measured.
+- No quiet run has the smaller changes or the client's window, nor is there one of `newcomers.toml`, of `waves.toml` or on three cores. We wrote `waves.toml` after the changes to the nodes, and tuned nothing for it.
 - In those overloaded runs, reads still waited 3 to 7 s in their worst second. A quarter of them are forwarded, and we guess that those wait behind forwarded votes.
 - The meter is still each front's, and not the node's. It matters only once the loops are full.
 - An entry with a large enactment is [checked in pieces](../../crates/shard/src/state/prechecks.rs) on the loop, as before, and so are the votes that share it.
