@@ -43,8 +43,8 @@ Changes that touch different parts shared a build.
 | A follower makes no tally | `abd41e0a` | The same | 57; 59 | 55; 58 | Yes, though it is within the noise |
 | An ending does not visit its epoch | `5604d560` | Endings | 33; 33; 35 | 30; 36; 35 | Yes. The example has too few committees to miss the cache there |
 | An outcome is hashed on the stack | `1ba7f9aa` | Endings | 34; 36; 35 | 31; 33; 31 | Yes |
-| The next chunk's requests are fetched during this one | `4897e17d` | Readying and preparing | 61; 58; 56 | 49; 50; 50 | Yes. That build had other work on proposals too |
-| The same for the next chunk's decisions | `4897e17d` | Counting and the rest of applying | 55; 50; 56 | 57; 56; 56 | No |
+| The next chunk's requests are fetched during this one | `d0c1ad84` | Readying and preparing | 61; 58; 56 | 49; 50; 50 | Yes. That build had other work on proposals too |
+| The same for the next chunk's decisions | `d0c1ad84` | Counting and the rest of applying | 55; 50; 56 | 57; 56; 56 | No |
 | Effects are read by hand, with no branch on a varint's length | `38066826` | Decoding an entry | 22 | 24 | No |
 | The next entry's effects are fetched ahead | `c1f71d43` | Decoding an entry | | In the same build as the last | No |
 | A batch's spent ids are searched together first | `17633d0a` | Opens and the rest of applying | 89 | 91 | No |
