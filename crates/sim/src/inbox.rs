@@ -97,7 +97,7 @@ impl Inbox {
                 Carried::Nothing => None,
                 Carried::Plain(notice) => Some(notice.clone()),
                 Carried::Encoded(bytes) => {
-                    client.summary.add("runs", "encoded invitations", 1);
+                    client.summary.add("runs", "encoded_invitations", 1);
                     Some(quorate_api::read_notice(bytes.clone()).expect("a leader encoded it"))
                 }
             };

@@ -24,6 +24,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("modes", "paced dozing sealing spaced_syncs stand_ins"),
     ("upgrades", "open finished"),
     ("proofs", "taken"),
+    ("runs", "encoded_invitations"),
     ("vettings", "alone by_peers beside_a_dead_node labelled"),
     ("unknowns", "Unsettled NotAdmitted"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild Resume Revive"),
