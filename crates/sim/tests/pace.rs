@@ -58,3 +58,19 @@ fn followers_find_the_commit_only_from_level_8_and_only_if_they_are_far() {
     assert!(100 * near[1].1 <= 102 * near[0].1, "frames in one data centre");
     assert!(far[1].0 + 10 <= far[0].0, "a journey is saved");
 }
+
+#[test]
+fn a_light_node_of_a_large_fleet_asks_only_a_quorum_for_its_clocks() {
+    let [light, usual] = [1, 8].map(|pace_ms| {
+        let mut scenario = Scenario::calm(25, 5, 1);
+        (scenario.tuning.pace_ms, scenario.tuning.light_pace_ms) = (pace_ms, 8);
+        let mut script = Script::new(scenario);
+        script.world.keep_frames_in_order();
+        let leader = script.replicas(0)[0];
+        let played = play(&mut script, leader, 5);
+        assert_eq!(script.world.core(leader).unwrap().period_us(), Some(8000));
+        played
+    });
+    println!("light {light:?}, and usual {usual:?}");
+    assert!(light.0 <= usual.0 + 2 && 100 * light.1 < 90 * usual.1);
+}

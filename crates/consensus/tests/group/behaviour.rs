@@ -325,3 +325,24 @@ fn a_follower_catches_up_at_the_hosts_pace_unless_the_quorum_waits_for_it() {
     group.connect(&[A, B, E]);
     group.commit(A, "needs E");
 }
+
+#[test]
+fn a_spared_round_goes_to_the_prompt_followers_and_the_next_to_all_if_one_of_those_hangs() {
+    let mut group = Group::led_by_a(5, 5);
+    group.route(|it| Fate::After(1 + u64::from(it.from)));
+    group.raft(A).spare_rounds(true);
+    group.commit(A, "x");
+    let confirms = |group: &mut Group| {
+        let round = group.raft(A).request_round().unwrap();
+        group.run(8);
+        let answers = [B, C, D, E].map(|id| group.raft(A).has_answered(id, round));
+        (group.raft(A).confirmed_round() == round, answers)
+    };
+    // Just after a heartbeat has been answered.
+    group.run(110 - group.now % 100);
+    assert_eq!(confirms(&mut group), (true, [true, true, false, false]));
+    group.pause(B);
+    assert_eq!(confirms(&mut group), (false, [false, true, false, false]));
+    assert_eq!(confirms(&mut group), (true, [false, true, true, true]));
+    assert_eq!(confirms(&mut group), (true, [false, true, true, false]));
+}

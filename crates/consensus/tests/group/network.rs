@@ -60,6 +60,7 @@ pub struct Group {
     pub sweep_ms: u64,
     pub lets_terms_repeat: bool,
     pub shares: bool,
+    pub spares_rounds: bool,
     founding: Membership,
     /// By arrival time, then by order of sending.
     wire: BTreeMap<(u64, u64), Packet>,
@@ -94,6 +95,7 @@ impl Group {
             sweep_ms: 5,
             lets_terms_repeat: true,
             shares: false,
+            spares_rounds: false,
             founding,
             wire: BTreeMap::new(),
             packets_sent: 0,
@@ -133,6 +135,7 @@ impl Group {
         let config = Config::new(id, self.rng.random(), self.rng.random());
         let config = Config { limits: self.limits.clone(), lets_terms_repeat, ..config };
         let mut process = Process::start(config, &self.nodes[id as usize].disk, self.now);
+        process.raft.spare_rounds(self.spares_rounds);
         process.raft.share_acceptances(self.shares);
         process.raft.set_known_membership(self.founding.clone());
         process.raft.set_published_membership(self.published.clone());

@@ -43,6 +43,7 @@ impl Storm {
         let mut group = Group::new(rng.random(), voters, voters + rng.random_range(0..4));
         group.sweep_ms = [0, 100, 1500][rng.random_range(0..3)];
         group.lets_terms_repeat = !seed.is_multiple_of(4);
+        group.spares_rounds = seed % 5 < 2;
         group.shares = seed.is_multiple_of(3);
         group.ids().for_each(|id| group.restart(id));
         let memberships = vec![group.witnessed.clone()];
