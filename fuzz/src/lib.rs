@@ -55,6 +55,7 @@ impl Story {
             (Limits::default(), config(0..1, 1), (0..NODES).map(node).collect());
         let charter = Charter {
             retention_ms: None,
+            leading_zones: Vec::new(),
             nonce: Nonce::ZERO,
             shards: 1,
             replicas: NODES,

@@ -213,6 +213,7 @@ impl Samples {
             order(Order::WriteOffByKey { nodes: nodes(), keys: vec![self.node().key] }),
             order(Order::RaiseLevel { level: self.any() }),
             order(Order::CloseProving {}),
+            order(Order::SetLeadingZones { from_version: self.any(), zones: vec!["east".into()] }),
             order(Order::SetShelf {
                 from_version: self.any(),
                 shelf: quorate_protocol::fleet::ShelfTerms {
@@ -360,6 +361,7 @@ impl Samples {
             limits: Limits::default(),
             fleet: self.epoch().config().clone(),
             nodes: self.some(Self::node),
+            leading_zones: Vec::from_iter(self.maybe("east".into())),
             retention_ms: self.maybe(9000),
         };
         let order = |request| if let Request::Order(order) = request { Some(order) } else { None };
@@ -461,6 +463,19 @@ impl Samples {
                     on_hold: true,
                     unvouched: vec![7],
                     excused: vec![8],
+                    regions: self.maybe(fleet::Regions {
+                        leading_zones: vec!["east".into()],
+                        advised_zones: vec!["west".into()],
+                        zones: vec![fleet::ZoneView {
+                            name: "east".into(),
+                            nodes: self.any(),
+                            leads: self.any(),
+                            round_trips: vec![fleet::RoundTrip {
+                                to: "west".into(),
+                                ms: self.any(),
+                            }],
+                        }],
+                    }),
                     network,
                     reports,
                     down,

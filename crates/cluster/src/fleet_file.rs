@@ -23,6 +23,8 @@ pub struct FleetFile {
     pub limits: Option<Limits>,
     pub committee: Option<Committee>,
     pub retention: Option<Retention>,
+    /// The zones in which shards are led, the best first.
+    pub leading_zones: Option<Vec<String>>,
     /// Found or restore the network although it stops with one of its machines or zones.
     // It makes do with few machines. It is off because one failure can then stop a shard and lose its
     // decisions. Turn it on for a trial, or for a restore that has no more machines. See
@@ -88,6 +90,10 @@ impl FleetFile {
                 "replicas, shards, expected, limits and committee can be given only at the founding"
             );
         };
+        ensure!(
+            fleet.leading_zones.is_none(),
+            "after the founding, `quorate fleet leading-zones` changes the leading zones"
+        );
         Ok(fleet)
     }
 

@@ -129,13 +129,22 @@ impl Founding {
         let shards = expected.shards(shards, &nodes, replicas)?;
         let retention_ms = retention.map(|it| it.as_millis().try_into()).transpose()?;
         let nonce = Nonce(rand::random());
-        let charter = Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms };
+        let leading_zones = Vec::new();
+        let charter =
+            Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms, leading_zones };
         charter.check_new()?;
         let limits = toml::Table::try_from(limits)?;
         if let Some((name, _)) = limits.iter().find(|(_, limit)| limit.as_integer() == Some(0)) {
             bail!("the limit `{name}` is 0, which would refuse every such request for good");
         }
         Ok(Self { charter, operator })
+    }
+
+    /// The same network, with its shards led in these zones.
+    pub fn led_in(mut self, zones: Vec<String>) -> Result<Self> {
+        self.charter.leading_zones = zones;
+        self.charter.check()?;
+        Ok(self)
     }
 
     /// Tells the founders whose files are in `cluster` that the network has yet to start.

@@ -11,7 +11,7 @@ pub use remedy::Remedy;
 pub use stopping::Obstacle;
 pub use upgrade::Upgrade;
 
-use quorate_protocol::fleet::{Node, fatal_zones, has_enough_zones};
+use quorate_protocol::fleet::{Node, Regions, fatal_zones, has_enough_zones};
 use quorate_protocol::reply::{FleetView, NetworkView, NodeReport, ReplicaReport, ShardView};
 use quorate_protocol::{Millis, NodeId, ShardId};
 use serde::Serialize;
@@ -51,6 +51,8 @@ pub struct Health {
     pub bare_majority: bool,
     /// In a fleet of three zones or more, those with which it would stop.
     pub fatal_zones: Vec<String>,
+    /// How far apart the zones are, and which of them lead.
+    pub regions: Option<Regions>,
     /// Nodes that lead nothing for now, and whose replicas are not replaced. They leave the fleet healthy.
     pub drained: Vec<NodeId>,
     /// Nodes that have found their data directories empty, and have not caught up since.
@@ -272,6 +274,7 @@ impl Health {
             lacks_disks: !serving && lacks_disks,
             blank,
             fatal_zones: fatal_zones_of(network),
+            regions: fleet.regions.clone(),
             drained: fleet.drained.clone(),
             on_hold: fleet.on_hold,
             orders_need_all: nodes.sweeps_need_all,

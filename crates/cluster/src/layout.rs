@@ -74,8 +74,10 @@ pub fn describe(charter: &Charter) -> String {
     let zones = places(nodes, Node::zone).into_iter().map(|name| {
         let nodes = || nodes.iter().filter(|node| node.zone == name);
         let machines: BTreeSet<_> = nodes().map(Node::machine).collect();
+        let place = charter.leading_zones.iter().position(|it| it == name);
+        let role = place.map_or(String::new(), |at| format!(", leading zone {}", at + 1));
         format!(
-            "{name} ({} on {})",
+            "{name} ({} on {}{role})",
             count(nodes().count(), "node"),
             count(machines.len(), "machine")
         )

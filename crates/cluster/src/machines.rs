@@ -31,7 +31,8 @@ pub fn found(path: &Path, out: &Path) -> Result<Charter> {
         fleet.limits.unwrap_or_default(),
         fleet.retention.unwrap_or_default().duration(),
         committee,
-    )?;
+    )?
+    .led_in(fleet.leading_zones.clone().unwrap_or_default())?;
     if !fleet.allow_crowding {
         layout::check_spread(&founding.charter.roster(), &founding.charter.nodes)?;
         layout::check_promise_of_zones(&founding.charter)?;

@@ -166,6 +166,7 @@ fn charter(keys: &[SecretKey], shards: u32) -> Charter {
         fleet: Config::new(vec![member(0, &keys[0])], 1),
         nodes: (0..NODES).map(node).collect(),
         retention_ms: None,
+        leading_zones: Vec::new(),
     }
 }
 

@@ -489,6 +489,9 @@ pub struct FleetView {
     /// Nodes that have long been down, and for which no shard would wait after a power cut.
     #[serde(default)]
     pub excused: Vec<NodeId>,
+    /// How far apart its zones are, and which of them lead. A node of release 0.9.0 does not say.
+    #[serde(default)]
+    pub regions: Option<crate::fleet::Regions>,
 }
 
 /// The roster at an earlier version.

@@ -96,6 +96,7 @@ fn node() -> Node {
 fn charter() -> Charter {
     Charter {
         retention_ms: None,
+        leading_zones: Vec::new(),
         nonce: Nonce([7; 16]),
         shards: 20,
         replicas: 1,
@@ -240,6 +241,7 @@ fn messages() {
                 has_one_store: false,
             },
         },
+        Order::SetLeadingZones { from_version: 4, zones: vec!["east".into(), "west".into()] },
     ]
     .map(|order| {
         let (epoch_hash, deadline_ms) = (trust().fleet_genesis, TERMS.deadline_ms);
@@ -250,11 +252,13 @@ fn messages() {
         |(text, shards)| json!({"name": text, "shards": shards, "shard": name(text).shard(shards)}),
     );
     let receipt = Certificate::receipt_message(&open, first, OPENED_MS, Outcome::Approved);
+    let led = Charter { leading_zones: vec![node().zone], ..charter() };
     check(
         "messages.json",
         json!({
             "keys": keys,
             "charter": {"charter": charter(), "trust": trust()},
+            "charter_with_leading_zones": {"charter": led, "trust": led.trust()},
             "epochs": all.each_ref().map(|epoch| json!({
                 "epoch": epoch, "bytes": hex::encode(epoch.canonical_bytes()), "hash": epoch.hash(),
             })),

@@ -67,6 +67,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let fleet = Config::new(vec![Member::voter("alice".parse()?, key.public_key())], 1);
     let charter = Charter {
         retention_ms: None,
+        leading_zones: Vec::new(),
         nonce: Nonce::ZERO,
         shards: 1,
         replicas: 1,

@@ -2,7 +2,7 @@
 
 use crate::client::Client;
 use crate::fleet_committee::FleetCommittee;
-use crate::scenario::{RETENTIONS_MS, node};
+use crate::scenario::{RETENTIONS_MS, draw_leading_zones, node};
 use crate::{World, pick};
 use quorate_protocol::fleet::{Order, Roster};
 use quorate_protocol::{Answer, Failure, NodeId, Reply, ShardId};
@@ -46,7 +46,12 @@ impl Orders {
                 pick(&mut world.rng, &[0, 1, 1, 2, 3]) * u32::from(world.scenario.changes_roster);
             let put = self.add_machines(world, client, count);
             for _ in 0..world.rng.random_range(1..=2) {
-                let order = if put.is_empty() {
+                let is_led = !world.scenario.leading_zones.is_empty();
+                let order = if put.is_empty() && is_led && world.rng.random() {
+                    let mut zones = draw_leading_zones(&mut world.rng);
+                    zones.retain(|zone| self.roster.nodes().iter().any(|it| it.zone == *zone));
+                    Order::SetLeadingZones { from_version, zones }
+                } else if put.is_empty() {
                     let retention_ms = pick(&mut world.rng, RETENTIONS_MS);
                     client.retention_ms = client.retention_ms.into_iter().chain(retention_ms).min();
                     Order::SetRetention { from_version, retention_ms }

@@ -23,7 +23,7 @@ impl Allowance {
         let has_outsiders = world.ids().end > scenario.replicas;
         // A write is forwarded, may wait behind one entry, and is replicated. It may also meet a
         // handover, and be pointed to the new leader. Each hop may wait for a step.
-        let hop_ms = scenario.latency_ms + scenario.tuning.pace_ms + 1;
+        let hop_ms = scenario.longest_hop_ms() + scenario.tuning.pace_ms + 1;
         let usual_ms = 14 * hop_ms + 5 * scenario.sync_ms + HANDOVER_MS;
         let detour_ms = if has_outsiders { DETOUR_MS + 5 * hop_ms } else { 0 };
         Self { usual_ms: usual_ms + detour_ms, troubled_until: now + failover_ms + 3 * usual_ms }

@@ -34,6 +34,7 @@ class Charter(Signable, frozen=True, omit_defaults=True):
     fleet: Config
     nodes: tuple[RosterNode, ...]
     retention_ms: int | None = None
+    leading_zones: tuple[str, ...] = ()
 
 
 class ChangeRoster(Signable, frozen=True):
@@ -64,6 +65,11 @@ class SetShelf(Signable, frozen=True):
     shelf: ShelfTerms
 
 
+class SetLeadingZones(Signable, frozen=True):
+    from_version: int
+    zones: tuple[str, ...]
+
+
 class Order(Signable, frozen=True, omit_defaults=True):
     """An order that makes a version of the roster. Exactly one field is set."""
 
@@ -71,6 +77,7 @@ class Order(Signable, frozen=True, omit_defaults=True):
     set_retention: SetRetention | None = None
     set_limits: SetLimits | None = None
     set_shelf: SetShelf | None = None
+    set_leading_zones: SetLeadingZones | None = None
 
 
 class SignedOrder(Signable, frozen=True, omit_defaults=True):

@@ -6,7 +6,8 @@ use quorate_crypto::Hash;
 use quorate_protocol::attestation::{Attestation, AttestedCommittee};
 use quorate_protocol::dating::{DateOffset, Dating};
 use quorate_protocol::fleet::{
-    Charter, Node, Order, RosterHistory, RosterReceipt, ShelfTerms, SignedOrder,
+    Charter, Node, Order, Regions, RosterHistory, RosterReceipt, RoundTrip, ShelfTerms,
+    SignedOrder, ZoneView,
 };
 use quorate_protocol::listing::{ListedDecision, ListedPage, Listing, ListingScope};
 use quorate_protocol::proof::{Certificate, Chain, TimeReceipt};
@@ -163,7 +164,7 @@ structs! {
     Wait { approved_ms, vetoes }
     Node { id, key, peer_address, client_address, zone }
     SignedOrder { order, epoch_hash, deadline_ms, approvals, restore }
-    Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms }
+    Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms, leading_zones }
     RosterHistory { charter, fleet, orders, receipts }
     RosterReceipt { version, receipt }
     Tally { epoch, outcome, approvals, rejections, threshold, clearance }
@@ -222,7 +223,13 @@ structs! {
     Proof { open, approvals, rejections, withdrawal, receipt, voted_ms }
     Invitation { id, open, epoch, epoch_hash, opened_ms }
     OlderRoster { version, nodes }
-    FleetView { network, reports, down, order_epoch, older_rosters, drained, on_hold, unvouched, excused }
+    FleetView {
+        network, reports, down, order_epoch, older_rosters, drained, on_hold, unvouched, excused,
+        regions
+    }
+    Regions { leading_zones, advised_zones, zones }
+    ZoneView { name, nodes, leads, round_trips }
+    RoundTrip { to, ms }
 }
 
 impl Wire<pb::Outcomes> for Outcomes {
@@ -286,6 +293,7 @@ oneofs! {
         SetRetention { from_version, retention_ms }
         SetLimits { from_version, limits }
         SetShelf { from_version, shelf }
+        SetLeadingZones { from_version, zones }
         CloseProving {}
         Resume { shard, lineage, replicas, log }
         Revive { nodes, replaces }

@@ -43,6 +43,7 @@ fn sound_fleet() -> FleetView {
         on_hold: false,
         unvouched: Vec::new(),
         excused: Vec::new(),
+        regions: None,
         network,
         reports: ALL.map(report).into(),
         down: Vec::new(),

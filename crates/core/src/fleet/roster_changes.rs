@@ -20,7 +20,9 @@ const LAST_NUMBER_TO_SKIP_TO: NodeId = NodeId::MAX / 2;
 
 /// Whether this is a change of roster that has entered here, and has yet to be [passed](pass_on).
 pub(crate) fn awaits_survey(caller: &Caller, request: &Request) -> bool {
-    matches!(request, Request::Order(it) if matches!(it.order, Order::ChangeRoster { .. }))
+    let moves =
+        |it: &Order| matches!(it, Order::ChangeRoster { .. } | Order::SetLeadingZones { .. });
+    matches!(request, Request::Order(it) if moves(&it.order))
         && matches!(caller.origin, Origin::Client(_))
         && !caller.is_surveyed
 }

@@ -1,7 +1,7 @@
 //! The founding document of a network.
 
 use super::roster::check_retention;
-use super::{FleetError, Node, Roster};
+use super::{FleetError, Node, Roster, check_leading_zones};
 use crate::canonical::Canonical;
 use crate::proof::Trust;
 use crate::{Config, Epoch, EpochError, Limits, MAX_EXACT_NUMBER, Millis, Name, Nonce};
@@ -30,6 +30,9 @@ pub struct Charter {
     /// How long ended items are kept, until the fleet committee changes it. With none, for ever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention_ms: Option<Millis>,
+    /// The zones in which shards are led, the best first, until the fleet committee changes them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leading_zones: Vec<String>,
 }
 
 impl Charter {
@@ -43,6 +46,7 @@ impl Charter {
         }
         Epoch::first(Hash::ZERO, Name::fleet(), self.fleet.clone())?.check_keys()?;
         check_retention(self.retention_ms)?;
+        check_leading_zones(&self.leading_zones, &self.nodes)?;
         Roster::check_nodes(&self.nodes, self.replicas)
     }
 
@@ -63,7 +67,11 @@ impl Charter {
             .number(self.replicas);
         let head = self.limits.write(head);
         let body = self.fleet.write(head).list(&self.nodes, |to, node| node.write(to));
-        self.retention_ms.into_iter().fold(body, Canonical::number).hash()
+        match &self.leading_zones[..] {
+            [] => self.retention_ms.into_iter().fold(body, Canonical::number),
+            zones => body.number(self.retention_ms.unwrap_or(0)).list(zones, |to, it| to.text(it)),
+        }
+        .hash()
     }
 
     /// Epoch 1 of the fleet committee, which needs no founders' signatures.

@@ -54,6 +54,9 @@ pub mod since {
     /// The fleet committee may order that old log entries move to a shelf.
     pub const SHELF: Level = 8;
 
+    /// The fleet committee may name the zones that lead.
+    pub const LEADING_ZONES: Level = 8;
+
     /// A ledger excuses a node that is long dead, so that no sweep waits for it.
     pub const EXCUSED_WITNESSES: Level = 8;
 

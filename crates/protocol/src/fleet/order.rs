@@ -1,5 +1,6 @@
 //! What the fleet committee can tell the fleet.
 
+use super::leading::check_list;
 use super::roster::{check_limits, check_retention};
 use super::{FleetError, MAX_NODES, Node, ShelfTerms};
 use crate::canonical::Canonical;
@@ -60,6 +61,9 @@ pub enum Order {
     },
     /// Makes the next version of the roster, with the same nodes and this shelf. It needs level 8.
     SetShelf { from_version: u64, shelf: ShelfTerms },
+    /// Makes the next version of the roster, with the same nodes and these leading zones, the best first.
+    /// With none, all zones lead alike. It needs level 8.
+    SetLeadingZones { from_version: u64, zones: Vec<String> },
 }
 
 impl Order {
@@ -74,6 +78,7 @@ impl Order {
             Self::ChangeRoster { from_version, .. }
             | Self::SetRetention { from_version, .. }
             | Self::SetShelf { from_version, .. }
+            | Self::SetLeadingZones { from_version, .. }
             | Self::SetLimits { from_version, .. } => Some(from_version),
             Self::WriteOff { .. }
             | Self::WriteOffByKey { .. }
@@ -155,6 +160,7 @@ impl Order {
             Self::SetRetention { retention_ms, .. } => return check_retention(*retention_ms),
             Self::SetLimits { limits, .. } => return check_limits(limits),
             Self::SetShelf { shelf, .. } => return shelf.check(),
+            Self::SetLeadingZones { zones, .. } => return check_list(zones),
             Self::CloseProving {} | Self::AllowFatalZone { .. } | Self::RaiseLevel { .. } => {
                 return Ok(());
             }
@@ -202,6 +208,9 @@ impl Order {
             Self::RaiseLevel { level } => to.number(11u8).number(*level),
             Self::WriteOffByKey { nodes, keys } => {
                 to.number(12u8).list(nodes, id).list(keys, |to, key| to.key(key))
+            }
+            Self::SetLeadingZones { from_version, zones } => {
+                to.number(14u8).number(*from_version).list(zones, |to, zone| to.text(zone))
             }
             Self::SetShelf { from_version, shelf } => {
                 shelf.write(to.number(15u8).number(*from_version))

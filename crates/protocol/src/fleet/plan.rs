@@ -4,6 +4,7 @@
 //! machines, and a shard lives within a cell. So a node has a few steady peers at any fleet size.
 //! A new plan starts from the last one and moves as little as it can.
 
+use super::leading::{gather, rank_of_zone};
 use super::spread::spread;
 use super::{Chooser, Node};
 use crate::NodeId;
@@ -54,10 +55,10 @@ impl Plan {
         }
     }
 
-    pub(super) fn homes(&self, nodes: &[Node]) -> &Homes {
+    pub(super) fn homes(&self, nodes: &[Node], leading: &[String]) -> &Homes {
         self.derived.homes.get_or_init(|| {
-            let replicas = spread(&self.shards, nodes);
-            Homes { leaders: leaders(&replicas, nodes), replicas }
+            let replicas = gather(spread(&self.shards, nodes), nodes, leading);
+            Homes { leaders: leaders(&replicas, nodes, leading), replicas }
         })
     }
 
@@ -126,9 +127,9 @@ impl Plan {
     }
 }
 
-/// A leader works several times as hard as a follower. So each shard takes the replica whose machine
-/// leads least for its number of nodes, and then the one that itself leads least.
-fn leaders(shards: &[Vec<NodeId>], nodes: &[Node]) -> Vec<NodeId> {
+/// A leader works several times as hard as a follower. So within its best zone, each shard takes the replica
+/// whose machine leads least for its number of nodes, and then the one that itself leads least.
+fn leaders(shards: &[Vec<NodeId>], nodes: &[Node], leading: &[String]) -> Vec<NodeId> {
     let nodes: BTreeMap<_, _> = nodes.iter().map(|node| (node.id, node)).collect();
     let mut sizes = BTreeMap::<_, u64>::new();
     nodes.values().for_each(|node| *sizes.entry(node.machine()).or_default() += 1);
@@ -137,7 +138,7 @@ fn leaders(shards: &[Vec<NodeId>], nodes: &[Node]) -> Vec<NodeId> {
         let burden = |id: &&NodeId| {
             let machine = nodes[id].machine();
             let led = by_machine.get(machine).map_or(0, |led| (led << 32) / sizes[machine]);
-            (led, by_node.get(*id).copied())
+            (rank_of_zone(leading, nodes[id]), led, by_node.get(*id).copied())
         };
         // Equals take turns, or the first zone would lead every cell.
         let turn = if shards.len() < nodes.len() { shard } else { 0 };

@@ -100,6 +100,7 @@ mod tests {
             on_hold: false,
             unvouched: Vec::new(),
             excused: Vec::new(),
+            regions: None,
         };
         assert_eq!(fleet.survivors(0), [5, 2, 3, 4]);
     }

@@ -59,15 +59,13 @@ pub(super) fn spread(shards: &[Vec<NodeId>], nodes: &[Node]) -> Vec<Vec<NodeId>>
     let zones =
         can_bear(&sizes(nodes.iter(), Node::zone), replicas).then_some(Node::zone as Domain);
     let by_id = BTreeMap::from_iter(nodes.iter().map(|node| (node.id, node)));
-    let spread_one = |shard: u64, planned: &[NodeId], domains: [Option<Domain>; 2]| {
+    let spread_one = |shard: ShardId, planned: &[NodeId], domains: [Option<Domain>; 2]| {
         let mut choice = Chooser::new(replicas, domains.into_iter().flatten());
         choice.keep(planned.iter().map(|id| by_id[id]));
-        // This lets shards differ, and keeps a shard's choice as other nodes come and go.
-        let rank = |node: &Node| (shard << 32 | u64::from(node.id)).wrapping_mul(GOLDEN_RATIO);
-        choice.fill(nodes.iter(), rank);
+        choice.fill(nodes.iter(), |node| lot(shard, node));
         choice.is_full().then(|| choice.ids())
     };
-    let spread_best = |(shard, planned): (u64, &Vec<NodeId>)| {
+    let spread_best = |(shard, planned): (ShardId, &Vec<NodeId>)| {
         let choices = [[machines, zones], [machines, None]];
         choices
             .into_iter()
@@ -75,6 +73,11 @@ pub(super) fn spread(shards: &[Vec<NodeId>], nodes: &[Node]) -> Vec<Vec<NodeId>>
             .expect("the machines have room")
     };
     (0..).zip(shards).map(spread_best).collect()
+}
+
+/// Ranks nodes so that shards differ, and a shard keeps its choice as other nodes come and go.
+pub(super) fn lot(shard: ShardId, node: &Node) -> u64 {
+    (u64::from(shard) << 32 | u64::from(node.id)).wrapping_mul(GOLDEN_RATIO)
 }
 
 /// The multiplier of Fibonacci hashing.

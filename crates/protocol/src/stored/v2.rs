@@ -66,11 +66,19 @@ enum Ordered {
         #[serde(with = "V2")] Option<crate::Limits>,
         #[serde(with = "V2")] Box<fleet::ShelfTerms>,
     ),
+    Zones(
+        #[serde(with = "V2")] Option<crate::Limits>,
+        #[serde(with = "V2")] Option<Box<fleet::ShelfTerms>>,
+        Vec<String>,
+    ),
 }
 
 impl super::Write<2> for fleet::Ordered {
     fn write<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self.shelf.clone() {
+            shelf if !self.leading_zones.is_empty() => {
+                Ordered::Zones(self.limits, shelf, self.leading_zones.clone())
+            }
             Some(shelf) => Ordered::Shelf(self.limits, shelf),
             None => self.limits.map_or(Ordered::Nothing, Ordered::Limits),
         }
@@ -82,8 +90,9 @@ impl super::Read<2> for fleet::Ordered {
     fn read<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         Ok(match Ordered::deserialize(from)? {
             Ordered::Nothing => Self::default(),
-            Ordered::Limits(limits) => Self { limits: Some(limits), shelf: None },
-            Ordered::Shelf(limits, shelf) => Self { limits, shelf: Some(shelf) },
+            Ordered::Limits(limits) => Self { limits: Some(limits), ..Self::default() },
+            Ordered::Shelf(limits, shelf) => Self { limits, shelf: Some(shelf), ..Self::default() },
+            Ordered::Zones(limits, shelf, leading_zones) => Self { limits, shelf, leading_zones },
         })
     }
 }

@@ -232,6 +232,13 @@ pub fn order(order: &Order) -> String {
                 "move log entries to the shelf after {window}, from roster version {from_version}"
             )
         }
+        Order::SetLeadingZones { from_version, zones } if zones.is_empty() => {
+            format!("let all zones lead alike, from roster version {from_version}")
+        }
+        Order::SetLeadingZones { from_version, zones } => {
+            let zones = zones.join(", then ");
+            format!("lead in {}, from roster version {from_version}", escape(&zones, |_| false))
+        }
         Order::SetLimits { from_version, .. } => {
             format!("set the limits, from roster version {from_version}")
         }
@@ -283,6 +290,8 @@ fn consequences(order: &Order) -> String {
                 + "This is final. Old payloads and certificates will need the shelf and its key. "
                 + risk
         }
+        Order::SetLeadingZones { zones, .. } if zones.is_empty() => "Replicas and leaders spread over all nodes.".into(),
+        Order::SetLeadingZones { .. } => "Replicas move to those zones. The nodes of the first lead every shard, so they must be large enough.".into(),
         Order::RaiseLevel { .. } => "This is final. No node can run the earlier release again.".into(),
         Order::CloseProving {} => "This is final. An epoch that the restore lost, and that nobody has proved, stays lost.".into(),
         Order::Intent { .. } => "No node takes this from a client.".into(),

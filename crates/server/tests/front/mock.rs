@@ -276,6 +276,7 @@ pub fn charter() -> Charter {
     let fleet = crate::fixtures::genesis().config().clone();
     Charter {
         retention_ms: None,
+        leading_zones: Vec::new(),
         nonce: Nonce::ZERO,
         shards: 1,
         replicas: 1,

@@ -14,7 +14,7 @@ use crate::signing::{Act, Signable};
 use anyhow::{Context, Result};
 use quorate_client::now_ms;
 use quorate_crypto::PublicKey;
-use quorate_protocol::fleet::{Node, Order};
+use quorate_protocol::fleet::{Node, Order, check_leading_zones};
 use quorate_protocol::reply::{FleetView, NetworkView};
 use quorate_protocol::{Epoch, Millis, Name, NodeId, ShardId, Unknown};
 use std::collections::BTreeSet;
@@ -73,6 +73,14 @@ impl Fleet<'_> {
         let network = self.current_network().await?;
         self.change_roster(&network, Vec::new(), in_roster(&network, nodes)?, allow_fatal_zone)
             .await
+    }
+
+    /// Shards are led in these zones, the best first. `allow_fatal_zone` is as for [`Self::add`].
+    pub async fn lead_in(&self, zones: Vec<String>, allow_fatal_zone: bool) -> Result<Orders> {
+        let network = self.confirmed().await?.network;
+        check_leading_zones(&zones, &network.nodes).map_err(|why| usage(why.to_string()))?;
+        let order = Order::SetLeadingZones { from_version: network.roster_version, zones };
+        self.with_leave(order, allow_fatal_zone).await
     }
 
     /// A node gets a new key.
@@ -147,6 +155,10 @@ impl Fleet<'_> {
     ) -> Result<Orders> {
         self.list_stand_ins(network, &mut put, &remove).await?;
         let order = Order::ChangeRoster { from_version: network.roster_version, put, remove };
+        self.with_leave(order, allow_fatal_zone).await
+    }
+
+    async fn with_leave(&self, order: Order, allow_fatal_zone: bool) -> Result<Orders> {
         let leave = order.allowing_a_fatal_zone().filter(|_| allow_fatal_zone);
         self.orders(leave.into_iter().chain([order]).collect()).await
     }

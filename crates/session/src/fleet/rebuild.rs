@@ -123,6 +123,7 @@ mod tests {
             on_hold: false,
             unvouched: Vec::new(),
             excused: Vec::new(),
+            regions: None,
         };
         let code_for = |shard| {
             plan(&fleet, &[shard])

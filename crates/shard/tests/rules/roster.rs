@@ -23,6 +23,7 @@ fn found(nodes: u32, shards: u32) -> Roster {
     let nodes = (0..nodes).map(node).collect();
     let charter = Charter {
         retention_ms: None,
+        leading_zones: Vec::new(),
         nonce: Nonce::ZERO,
         shards,
         replicas: 5,
@@ -132,6 +133,7 @@ fn grown(replicas: u32, founders: &str, added: &str) -> Roster {
     let (limits, fleet) = (Default::default(), config("z", 1));
     let charter = Charter {
         retention_ms: None,
+        leading_zones: Vec::new(),
         nonce: Nonce::ZERO,
         shards: 60,
         replicas,

@@ -100,6 +100,7 @@ pub(super) fn describe(health: &Health) -> String {
             "restored, so it takes nothing new until `quorate fleet close-proving`".into(),
         ));
     }
+    facts.extend(health.regions.iter().flat_map(super::regions::facts));
     facts.extend(health.upgrade.iter().map(|it| ("upgrade", super::upgrade::describe(it))));
     facts.extend(ailing.map(|(label, nodes)| (label, numbered("node", nodes))));
     facts.extend(health.bad_authorities.iter().map(|it| ("authority", it.clone())));

@@ -6,6 +6,7 @@ mod forks;
 mod health;
 mod limits;
 mod recover;
+mod regions;
 mod retention;
 mod shelf;
 mod trust;
@@ -92,6 +93,8 @@ pub enum Command {
     Shelf(shelf::Command),
     /// Show what a member, a committee and a shard may use, or order a change
     Limits(limits::Args),
+    /// Show the zones in which shards are led, or order a change
+    LeadingZones(regions::Args),
     /// Declare nodes and their disks gone for good, so that shards stop waiting for them
     WriteOff {
         /// Numbers or ranges, such as 3 5-9
@@ -163,6 +166,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::CanStop(args) => can_stop::run(session, args).await,
         Command::Retention(args) => retention::run(session, args).await,
         Command::Limits(args) => limits::run(session, args).await,
+        Command::LeadingZones(args) => regions::run(session, args).await,
         Command::Nodes => nodes(session, &session.fleet().confirmed().await?),
         Command::Add { files, how } => {
             let lists: Vec<Vec<Node>> =

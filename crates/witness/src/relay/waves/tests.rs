@@ -35,6 +35,7 @@ impl Relay {
         };
         let charter = Charter {
             retention_ms: None,
+            leading_zones: Vec::new(),
             nonce: Nonce::ZERO,
             shards: 1,
             replicas: 1,

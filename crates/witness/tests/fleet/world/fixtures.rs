@@ -28,6 +28,7 @@ pub fn node(id: NodeId) -> Node {
 pub fn roster(nodes: u32, shards: u32) -> Arc<Roster> {
     let charter = Charter {
         retention_ms: None,
+        leading_zones: Vec::new(),
         nonce: Nonce::ZERO,
         shards,
         replicas: if nodes < 5 { 1 } else { 5 },
