@@ -109,6 +109,30 @@ function nodesCard({ network, reports }) {
   );
 }
 
+/** @param {Regions} regions */
+function zonesCard({ leading_zones, advised_zones, zones }) {
+  const rows = zones.slice(0, ROWS).map(({ name, nodes, leads, round_trips }) => [
+    name,
+    leading_zones.includes(name) ? badge("info", `choice ${leading_zones.indexOf(name) + 1}`) : "",
+    nodes,
+    leads,
+    round_trips
+      .filter(({ to }) => to !== name)
+      .map(({ to, ms }) => `${number(ms)} ms to ${to}`)
+      .join(", "),
+  ]);
+  return card(
+    "Zones",
+    null,
+    table(["Zone", "Leading zone", "Nodes", "Leads", "Round trips"], rows),
+    advised_zones.length > 0 &&
+      notice(
+        "info",
+        `These zones are far apart. To answer sooner, name your clients' zone and its neighbour, as in: quorate fleet leading-zones ${advised_zones.join(" ")}`,
+      ),
+  );
+}
+
 /** @param {(Health & {id: number})[]} shards */
 function shardsCard(shards) {
   const cells = shards.map(({ id, tone, state }) =>
@@ -170,6 +194,7 @@ function overview(fleet) {
       tile("Network", short(network.network), `Keeps history ${retention}`),
     ),
     keyed("nodes", nodesCard(fleet)),
+    zones > 1 && fleet.regions && keyed("zones", zonesCard(fleet.regions)),
     keyed("shards", shardsCard(shards)),
   ];
 }

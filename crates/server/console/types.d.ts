@@ -242,6 +242,20 @@ interface FleetView {
   network: Network;
   reports: NodeReport[];
   on_hold: boolean;
+  regions?: Regions | null;
+}
+
+interface Regions {
+  leading_zones: string[];
+  advised_zones: string[];
+  zones: ZoneView[];
+}
+
+interface ZoneView {
+  name: string;
+  nodes: number;
+  leads: number;
+  round_trips: { to: string; ms: number }[];
 }
 
 // The console's own types.

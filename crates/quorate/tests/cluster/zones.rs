@@ -82,3 +82,19 @@ fn a_drain_for_no_time_ends_the_last() {
     network.quorate(&format!("fleet drain 1 --for 0s {SIGNED}"));
     crate::until("the drain has ended", || drained().is_empty());
 }
+
+#[test]
+fn leaders_move_to_the_zone_that_an_order_names() {
+    let network = in_three_zones(6, 4);
+    let wrong = format!("fleet leading-zones east {SIGNED} --cluster cluster.toml");
+    let refused = format!("! QUORATE_HOME=home '{BINARY}' {wrong} 2>&1");
+    let said = run("sh", &["-c", &refused], network.dir.path());
+    assert!(said.contains(r#""east"; the zones are zone-0, zone-1, zone-2"#), "{said}");
+
+    network.quorate("fleet status --healthy --wait 90s");
+    network.quorate(&format!("fleet leading-zones zone-1 zone-0 {SIGNED}"));
+    crate::until("the status shows them there", || {
+        network.quorate("fleet status").contains("zone-1: 2 nodes, leading 4 shards")
+    });
+    assert_eq!(network.quorate("fleet leading-zones").trim(), "zone-1, zone-0");
+}

@@ -165,3 +165,39 @@ fn the_first_node_of_a_third_zone_is_not_given_every_shard() {
     let roster = grown(3, &"ab".repeat(9), "c");
     assert!((0..60).filter(|shard| roster.planned(*shard).contains(&18)).count() <= 20);
 }
+
+fn led_in(roster: &Roster, zones: &[&str]) -> Result<Roster, FleetError> {
+    let zones = zones.iter().map(|it| it.to_string()).collect();
+    roster.apply(&Order::SetLeadingZones { from_version: roster.version(), zones })
+}
+
+#[test]
+fn leading_zones_get_what_they_may_of_each_shard_and_no_place_gets_most() {
+    for nodes in [15, 16, 31, 90, 300] {
+        let before = found(nodes, 60);
+        let roster = led_in(&before, &["z3", "z1"]).unwrap();
+        let mut led = BTreeMap::<_, u32>::new();
+        for shard in 0..60 {
+            let zone = |id: &NodeId| roster.node(*id).unwrap().zone();
+            let zones = Vec::from_iter(roster.succession(shard).iter().map(zone));
+            assert_eq!(zones[..4], ["z3", "z3", "z1", "z1"], "{nodes} nodes");
+            *led.entry(roster.preferred_leader(shard)).or_default() += 1;
+        }
+        for domain in [Node::machine, Node::zone] {
+            assert_eq!(roster.crowded(roster.nodes(), domain), None);
+        }
+        let leaders = roster.nodes().iter().filter(|it| it.zone == "z3").count() as u32;
+        assert!(led.values().all(|it| *it <= 60u32.div_ceil(leaders) + 2), "{led:?}");
+        let after = led_in(&roster, &[]).unwrap();
+        assert!((0..60).all(|shard| after.succession(shard) == before.succession(shard)));
+    }
+}
+
+#[test]
+fn a_leading_zone_must_exist_when_it_is_named_and_may_lose_its_nodes_later() {
+    let roster = found(15, 20);
+    assert!(matches!(led_in(&roster, &["z0", "Z1"]), Err(FleetError::UnknownZone { .. })));
+    assert!(matches!(led_in(&roster, &["z0", "z0"]), Err(FleetError::LeadingZones { .. })));
+    let roster = change(&led_in(&roster, &["z0", "z1"]).unwrap(), 0..0, 0..3).unwrap();
+    assert!((0..20).all(|shard| (3..6).contains(&roster.preferred_leader(shard))));
+}
