@@ -27,7 +27,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("runs", "encoded_invitations"),
     ("vettings", "alone by_peers beside_a_dead_node labelled"),
     ("unknowns", "Unsettled NotAdmitted"),
-    ("orders", "ChangeRoster SetRetention WriteOff Rebuild Resume Revive"),
+    ("orders", "ChangeRoster SetRetention SetLeadingZones WriteOff Rebuild Resume Revive"),
     ("orders_amid_faults", "WriteOff Rebuild"),
     ("feed_gaps", "Loss Restart Retention"),
     ("dates", "early Loss Restart Retention"),
