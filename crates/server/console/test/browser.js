@@ -522,6 +522,16 @@ void test("the fleet page counts nodes and shards, and shows what a node lacks",
   assert.match(text, /Leads Node 3 1 damaged record to repair; lacks shards 2, 7/);
 });
 
+void test("the fleet page shows how far apart the zones are, and advises leading zones", async () => {
+  const text = await visitAltered("fleet", /v1\/fleet/, (/** @type {FleetView} */ fleet) => {
+    Object.assign(fleet.network.nodes[0] ?? {}, { zone: "far" });
+    const round_trips = [{ to: "here", ms: 70 }];
+    fleet.regions?.zones.push({ name: "far", nodes: 1, leads: 3, round_trips });
+    fleet.regions?.advised_zones.push("far", "here");
+  });
+  assert.match(text, /Round trips here 5 \d+ far 1 3 70 ms to here.*leading-zones far here/);
+});
+
 void test("the fleet page says when a restored fleet is on hold", async () => {
   await visit("fleet");
   assert.doesNotMatch(await textOf(main), /on hold/);
