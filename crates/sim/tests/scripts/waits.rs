@@ -139,6 +139,21 @@ fn a_busy_shard_leaves_a_crowded_node_within_a_second_and_returns_once_it_has_ro
 }
 
 #[test]
+fn a_crowded_node_gives_its_shard_to_the_leading_zone_though_another_is_idler() {
+    let leading_zones = vec!["zone0".into()];
+    let mut script = Script::new(Scenario { leading_zones, ..Scenario::calm(5, 5, 1) });
+    let (leader, neighbour) = (script.replicas(0)[0], script.replicas(0)[1]);
+    assert_eq!([leader % 3, neighbour % 3], [0, 0]);
+    script.get_busy(neighbour);
+    let (opens, before) = (script.opens(neighbour, 400), script.elections());
+    for (node, waiting) in [(leader, 60), (neighbour, 12), (1, 2), (2, 2), (4, 2)] {
+        script.world.set_load(node, quorate_core::Load { running: 10, waiting });
+    }
+    script.waits_for(neighbour, opens, 10);
+    assert_eq!((script.replicas(0)[0], script.elections() - before), (neighbour, 1));
+}
+
+#[test]
 fn one_slow_disk_costs_one_handover() {
     leadership_leaves(|script, node, slow_ms| script.world.machine(node).slow_disk_ms = slow_ms);
 }
