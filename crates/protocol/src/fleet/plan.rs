@@ -134,11 +134,18 @@ fn leaders(shards: &[Vec<NodeId>], nodes: &[Node], leading: &[String]) -> Vec<No
     let mut sizes = BTreeMap::<_, u64>::new();
     nodes.values().for_each(|node| *sizes.entry(node.machine()).or_default() += 1);
     let (mut by_machine, mut by_node) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
-    let choose = |(shard, replicas): (usize, &Vec<NodeId>)| {
+    let mut leaders = BTreeMap::<_, NodeId>::new();
+    // Leading zones leave a shard few to choose from, so early choices are made again once the later are known.
+    let rounds = if leading.is_empty() { 1 } else { 4 };
+    for (shard, replicas) in (0..rounds).flat_map(|_| shards.iter().enumerate()) {
+        if let Some(former) = leaders.get(&shard) {
+            by_machine.entry(nodes[former].machine()).and_modify(|led| *led -= 1);
+            by_node.entry(*former).and_modify(|led| *led -= 1);
+        }
         let burden = |id: &&NodeId| {
             let machine = nodes[id].machine();
             let led = by_machine.get(machine).map_or(0, |led| (led << 32) / sizes[machine]);
-            (rank_of_zone(leading, nodes[id]), led, by_node.get(*id).copied())
+            (rank_of_zone(leading, nodes[id]), led, by_node.get(*id).copied().unwrap_or(0))
         };
         // Equals take turns, or the first zone would lead every cell.
         let turn = if shards.len() < nodes.len() { shard } else { 0 };
@@ -146,9 +153,9 @@ fn leaders(shards: &[Vec<NodeId>], nodes: &[Node], leading: &[String]) -> Vec<No
         let leader = *in_turn.min_by_key(burden).expect("a shard has replicas");
         *by_machine.entry(nodes[&leader].machine()).or_default() += 1;
         *by_node.entry(leader).or_default() += 1;
-        leader
-    };
-    shards.iter().enumerate().map(choose).collect()
+        leaders.insert(shard, leader);
+    }
+    leaders.into_values().collect()
 }
 
 /// Orders nodes so that neighbours differ in zone, and then in machine.
