@@ -145,7 +145,12 @@ fn leaders(shards: &[Vec<NodeId>], nodes: &[Node], leading: &[String]) -> Vec<No
         let burden = |id: &&NodeId| {
             let machine = nodes[id].machine();
             let led = by_machine.get(machine).map_or(0, |led| (led << 32) / sizes[machine]);
-            (rank_of_zone(leading, nodes[id]), led, by_node.get(*id).copied().unwrap_or(0))
+            let own = by_node.get(*id).copied().unwrap_or(0);
+            // Machines that must stay level would leave the few nodes of a leading zone uneven.
+            (
+                rank_of_zone(leading, nodes[id]),
+                if leading.is_empty() { [led, own] } else { [own, led] },
+            )
         };
         // Equals take turns, or the first zone would lead every cell.
         let turn = if shards.len() < nodes.len() { shard } else { 0 };
