@@ -59,6 +59,10 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 | `Config` in the proto | 12, 13 | `policy`, `stoppers`. A stop needs no bit in a record, since the record names who withdrew it | `GOVERNED_PAYMENTS` |
 | Order | 15 in signed bytes and in the proto | `SetShelf`. It makes a version of the roster | `SHELF` |
 | A stored roster | 2, in place of the tag of its optional limits | The limits, and then the shelf | That order |
+| Order | 14 in signed bytes and in the proto | `SetLeadingZones`. It makes a version of the roster | `LEADING_ZONES` |
+| A stored roster | 3, in the same place | The limits, an optional shelf, and the leading zones | That order, or a charter that has them |
+| A charter's hash | A list after the retention, which is then 0 if there is none | The leading zones | A founding by 0.10.0 |
+| A node's status | A value that trails its stored orders | The round trip to each zone | None, since 0.9.0 ignores it |
 | A message between nodes | The last | `Shelf` | That order |
 | A store | The last change, the last step of a refill, and a tail of each head | Which groups are shelved | That order |
 | An archive record | 7 | A decision, after the hash of earlier outcomes and the date of later opens | The log's first entry of level 8 |
@@ -82,5 +86,4 @@ These need no level, since they never pass between nodes or change a stored layo
 
 | For | Where | Number |
 |---|---|---|
-| Leading zones | Order | 14 in signed bytes. It makes a version of the roster |
 | Requests of the gate | `Request` and `Reply` in the proto | 90 to 99 |

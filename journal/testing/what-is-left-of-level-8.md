@@ -26,7 +26,7 @@ The [open finds](open-finds.md) also have three holes in judges that the second 
 No work on speed has begun, since the rows above come first. That leaves the path of a vote, storms of rotations and regions.
 
 - **Overload (V12)** is narrowed. [A ceiling on opens](../serving/a-ceiling-on-opens.md#the-last-runs) has replaced the pacer, and that entry lists the aims which it still misses.
-- V20, V24, V25 and V28 are mended. [The dead witness](../fleet/excusing-the-dead.md) (V13) and [`fleet recover`](../fleet/one-command-to-recover.md) are built. A node that refills itself, V18, V23 and the older stalls are not begun.
+- V20, V24, V25 and V28 are mended. [The dead witness](../fleet/excusing-the-dead.md) (V13) and [`fleet recover`](../fleet/one-command-to-recover.md) are built. [V18](../fleet/leading-zones.md) is mended. A node that refills itself, V23 and the older stalls are not begun.
 
 ## Payments and the shelf
 
