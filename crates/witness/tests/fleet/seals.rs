@@ -1,0 +1,82 @@
+//! Fallback reads of a ledger whose last active mark has reached only some witnesses.
+//!
+//! The world itself fails a test when a read misses a link that was shown. One node reads for all, and a read
+//! has several steps, so each schedule is played with several holders and at each moment.
+
+use quorate_protocol::ledger::{Head, Record};
+use quorate_protocol::{NodeId, ShardId};
+
+use crate::world::World;
+
+const LEADER: NodeId = 0;
+
+/// Five nodes, of which the leader and `holders` know that the last link is active.
+fn marked_at(holders: &[NodeId]) -> (World, ShardId, Head) {
+    let mut world = World::founded(1, 5, 2);
+    let shard = 1 - world.fleet_shard();
+    world.elect(shard, LEADER);
+    world.shards[shard as usize].holds_seals = true;
+    let head = world.seal(shard);
+    world.run(1000);
+    world.isolate([&[LEADER], holders].concat());
+    world.activate(shard);
+    world.run(60_000);
+    (world, shard, head)
+}
+
+/// Begins a read, and pauses `slow` after a while. The read must still succeed.
+fn read_while_they_pause(world: &mut World, shard: ShardId, slow: &[NodeId], after_ms: u64) {
+    let asker = (1..5).find(|it| !slow.contains(it)).unwrap();
+    world.start_refresh(asker, &[shard]);
+    world.run(after_ms);
+    slow.iter().for_each(|it| world.hosts[*it as usize].paused_until = world.now + 500);
+    world.expect_within(10_000, "the read", |it| !it.is_refreshing());
+}
+
+#[test]
+fn a_read_that_meets_the_only_holder_of_a_mark_passes_it_on() {
+    for holder in 1..5 {
+        let (mut world, shard, head) = marked_at(&[holder]);
+        world.stop(LEADER);
+        world.drop_packets_in_flight();
+        let others = Vec::from_iter((1..5).filter(|it| *it != holder));
+        for away in [others[0], holder] {
+            world.isolate([away]);
+            world.run(5000);
+            assert_eq!(world.refresh(others[1], shard), Some(head));
+        }
+    }
+}
+
+#[test]
+fn a_witness_that_has_forgotten_its_mark_does_not_count() {
+    for (slow, forgetful) in [(1, 2), (2, 1), (3, 4)] {
+        for after_ms in 0..20 {
+            let (mut world, shard, _) = marked_at(&[slow, forgetful]);
+            [LEADER, forgetful].into_iter().for_each(|it| world.stop(it));
+            world.heal();
+            world.start(forgetful);
+            world.run(5000);
+            read_while_they_pause(&mut world, shard, &[slow], after_ms);
+        }
+    }
+}
+
+/// The new roster keeps one holder of the mark, and the leader dies before the change has passed.
+#[test]
+fn a_majority_of_the_next_roster_knows_the_mark() {
+    for holders in [[1, 2], [2, 1], [3, 4]] {
+        for after_ms in 0..30 {
+            let (mut world, shard, _) = marked_at(&holders);
+            world.heal();
+            world.elect(world.fleet_shard(), holders[1]);
+            world.order_roster(&[], &[LEADER, holders[0]]);
+            world.run(5000);
+            world.append(shard, Record::Witnesses(1));
+            world.run(1);
+            world.stop(LEADER);
+            world.run(5000);
+            read_while_they_pause(&mut world, shard, &holders, after_ms);
+        }
+    }
+}
