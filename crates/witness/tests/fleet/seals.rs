@@ -10,9 +10,9 @@ use crate::world::World;
 
 const LEADER: NodeId = 0;
 
-/// Five nodes, of which the leader and `holders` know that the last link is active.
-fn marked_at(holders: &[NodeId]) -> (World, ShardId, Head) {
-    let mut world = World::founded(1, 5, 2);
+/// Only the leader and `holders` know that the last link is active.
+fn marked_at(nodes: u32, holders: &[NodeId]) -> (World, ShardId, Head) {
+    let mut world = World::founded(1, nodes, 2);
     let shard = 1 - world.fleet_shard();
     world.elect(shard, LEADER);
     world.shards[shard as usize].holds_seals = true;
@@ -36,7 +36,7 @@ fn read_while_they_pause(world: &mut World, shard: ShardId, slow: &[NodeId], aft
 #[test]
 fn a_read_that_meets_the_only_holder_of_a_mark_passes_it_on() {
     for holder in 1..5 {
-        let (mut world, shard, head) = marked_at(&[holder]);
+        let (mut world, shard, head) = marked_at(5, &[holder]);
         world.stop(LEADER);
         world.drop_packets_in_flight();
         let others = Vec::from_iter((1..5).filter(|it| *it != holder));
@@ -52,7 +52,7 @@ fn a_read_that_meets_the_only_holder_of_a_mark_passes_it_on() {
 fn a_witness_that_has_forgotten_its_mark_does_not_count() {
     for (slow, forgetful) in [(1, 2), (2, 1), (3, 4)] {
         for after_ms in 0..20 {
-            let (mut world, shard, _) = marked_at(&[slow, forgetful]);
+            let (mut world, shard, _) = marked_at(5, &[slow, forgetful]);
             [LEADER, forgetful].into_iter().for_each(|it| world.stop(it));
             world.heal();
             world.start(forgetful);
@@ -62,12 +62,12 @@ fn a_witness_that_has_forgotten_its_mark_does_not_count() {
     }
 }
 
-/// The new roster keeps one holder of the mark, and the leader dies before the change has passed.
+/// The new roster keeps two holders of the mark among its five, and the leader dies before the change has passed.
 #[test]
 fn a_majority_of_the_next_roster_knows_the_mark() {
-    for holders in [[1, 2], [2, 1], [3, 4]] {
+    for holders in [[1, 2, 3], [3, 2, 1], [4, 5, 6]] {
         for after_ms in 0..30 {
-            let (mut world, shard, _) = marked_at(&holders);
+            let (mut world, shard, _) = marked_at(7, &holders);
             world.heal();
             world.elect(world.fleet_shard(), holders[1]);
             world.order_roster(&[], &[LEADER, holders[0]]);
