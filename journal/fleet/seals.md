@@ -107,6 +107,8 @@ Where a witness's sync is as quick as a log's, the noise hides any gain. In the 
 They find a breach without each of their ten guards. Five witnesses with both a restart and a change of the roster were not tried. S, T and the dates have no model, since the design keeps them away from seals. `rules/seals.rs` tests that on the shard's own code.
 
 Two thirds of the simulator's seeds seal on idle shards too, and 400 further seeds passed. `scripts/seals.rs` also strikes at a drawn moment of a seal, with a failover, a cut, a power cut, a report, a growth, a rebuild or a rollback.
+`timelines::copies` is unchanged, and its idle shards do not seal. With seals forced on, no copy won in 29 of its 40 seeds. The other 11 stop in their setup, which needs a fallback read to show a link that was never activated.
+
 All 13 planted bugs are caught, and random seeds have caught nine. Three of those take about a hundred seeds or more, so they also have schedules. These four need their own tests:
 
 | Planted bug | Why no seed finds it |
