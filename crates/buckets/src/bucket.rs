@@ -130,7 +130,17 @@ impl Objects for Bucket {
     }
 
     fn get(&self, name: &str, range: Range<u64>, patience: Duration) -> io::Result<Option<Bytes>> {
-        self.call(patience, async |it| unless_absent(it.get_range(&name.into(), range).await))
+        self.call(patience, async |it| {
+            let (name, start) = (name.into(), range.start);
+            match unless_absent(it.get_range(&name, range).await) {
+                // The library fails a range that begins past the end, with no error of its own. Such an
+                // object has been cut short, and must not pass for a store that does not answer.
+                Err(_) if it.head(&name).await.is_ok_and(|it| it.size <= start) => {
+                    Ok(Some(Bytes::new()))
+                }
+                result => result,
+            }
+        })
     }
 
     fn delete(&self, name: &str, patience: Duration) -> io::Result<()> {
@@ -142,5 +152,22 @@ impl Objects for Bucket {
 impl Drop for Bucket {
     fn drop(&mut self) {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_object_that_was_cut_short_gives_as_much_as_it_has() {
+        let directory = tempfile::tempdir().unwrap();
+        let bucket = Bucket::new(&Store::Directory { path: directory.path().into() }).unwrap();
+        let patience = Duration::from_secs(60);
+        for (object, range, part) in [("", 0..9, ""), ("abc", 3..9, ""), ("abc", 1..9, "bc")] {
+            bucket.put("pack", object.into(), patience).unwrap();
+            assert_eq!(bucket.get("pack", range, patience).unwrap(), Some(part.into()));
+        }
+        assert_eq!(bucket.get("absent", 0..9, patience).unwrap(), None);
     }
 }

@@ -50,6 +50,7 @@ pub struct Config {
     pub pace: Option<Duration>,
     /// How long a replica may be silent before its shard replaces it, `60s` by default.
     /// Each shard draws its wait between that and twice as long.
+    /// A silent node that holds no replica is excused from sweeps after this time.
     #[serde(default, with = "crate::duration")]
     pub heal_after: Option<Duration>,
     /// With less free space than this, the node refuses new decisions. It is 256 by default.

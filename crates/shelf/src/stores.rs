@@ -33,7 +33,9 @@ pub enum Error {
     #[error("the store `{0}` failed: {1}")]
     Failed(Name, io::Error),
     /// It may be the wrong place, or have been emptied.
-    #[error("the store `{0}` has no label. If it is the right place, run `quorate shelf label`")]
+    #[error(
+        "the store `{0}` has no label. If it is the right place, run `quorate fleet shelf label`"
+    )]
     Unlabelled(Name),
     /// It is the wrong place, or the key is wrong.
     #[error("the store `{0}` has the label of another store or key")]
