@@ -1,8 +1,8 @@
-//! The core's [`Payer`] on a [`Feed`]: one verified approval at a time, each cleared just before it is handed over.
+//! The core's [`Payer`] on a [`Feed`]: verified approvals, singly or in batches, each cleared just before it is handed over.
 
 use crate::{Bookmarks, Client, Feed, FeedOptions};
 use quorate_client_core::feed::{CheckedPage, LOOK_EVERY_MS, Page, Payer, PayerOptions, Place};
-use quorate_client_core::{Committee, Committees, Error, Reader, VerifiedCertificate};
+use quorate_client_core::{Committee, Committees, Error, Held, Reader, VerifiedCertificate};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Outcomes, Selection};
 use quorate_protocol::{Clearance, Failure, Id, Name, Refusal, ShardId};
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
-/// Where [`Approvals`] stands. Save it once you have dealt with each [`Turn`].
+/// Where [`Approvals`] stands. Save it once you have dealt with each [`Turn`] or [`Batch`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Owing {
@@ -62,6 +62,17 @@ pub enum Turn {
     Gap(GapCause),
 }
 
+/// What [`Approvals::next_batch`] gives. It is never empty.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Batch {
+    /// Start all of these now. There is none if there is a gap.
+    pub act: Vec<VerifiedCertificate>,
+    /// Do not act on these. After a thaw each comes again, unless it is revoked.
+    pub held: Vec<(VerifiedCertificate, Held)>,
+    /// Approvals may be missing here.
+    pub gap: Option<GapCause>,
+}
+
 /// See [`Client::approvals_of`]. A committee's come in order, and a frozen one keeps no other waiting.
 pub struct Approvals {
     reader: Reader<Client>,
@@ -71,8 +82,8 @@ pub struct Approvals {
     payer: Payer,
     owing: Owing,
     /// A frozen approval that came with the gap which was the last turn.
-    untold: Option<Turn>,
-    reason: Option<crate::Held>,
+    untold: Option<(VerifiedCertificate, Held)>,
+    reason: Option<Held>,
     began: Instant,
 }
 
@@ -110,13 +121,13 @@ impl Client {
 }
 
 impl Approvals {
-    /// It lies after the last turn.
+    /// It lies after the last turn or batch.
     pub fn position(&self) -> &Owing {
         &self.owing
     }
 
     /// The cause and the remedy of the hold, if the last turn was [`Turn::Held`].
-    pub fn reason(&self) -> Option<&crate::Held> {
+    pub fn reason(&self) -> Option<&Held> {
         self.reason.as_ref()
     }
 
@@ -124,19 +135,37 @@ impl Approvals {
     ///
     /// If one of several committees contradicts its pin, that fails once, and its approvals stay owed.
     pub async fn next(&mut self) -> Result<Turn, Error> {
-        if let Some(turn) = self.untold.take() {
-            return Ok(turn);
+        let Batch { mut act, mut held, gap } = self.next_batch(1).await?;
+        if let Some(cause) = gap {
+            self.untold = held.pop();
+            return Ok(Turn::Gap(cause));
         }
+        let Some((approval, reason)) = held.pop() else {
+            return Ok(Turn::Act(act.pop().expect("a batch is never empty").into()));
+        };
+        Ok(Turn::Held(approval.into(), self.reason.insert(reason).cause.clearance()))
+    }
+
+    /// As [`Self::next`], but one signed read clears up to `most` approvals, and so it is many times as fast.
+    /// It does not wait for a batch to fill.
+    ///
+    /// No freeze stops a batch that you hold. So use this only if you start a batch's payments all at once.
+    pub async fn next_batch(&mut self, most: usize) -> Result<Batch, Error> {
+        self.reason = None;
+        if let Some(frozen) = self.untold.take() {
+            return Ok(Batch { held: vec![frozen], ..Batch::default() });
+        }
+        self.payer.set_approvals_per_page(most);
         loop {
             let now_ms = self.began.elapsed().as_millis() as u64;
             if let Some(page) = self.payer.poll_page(&self.reader, now_ms).await? {
                 if let Some((name, why)) = page.notes.contradicted.first() {
                     return Err(Error::Invalid(format!("the approvals of {name} wait: {why}")));
                 }
-                let turn = self.turn_of(page);
+                let batch = self.batch_of(page);
                 self.owing = Owing::of(self.payer.places());
-                if let Some(turn) = turn {
-                    return Ok(turn);
+                if batch != Batch::default() {
+                    return Ok(batch);
                 }
             } else if let Some(page) = self.unchecked.clone() {
                 let checked = CheckedPage::of(&self.reader, &self.committees, page, &[]).await?;
@@ -152,28 +181,18 @@ impl Approvals {
         }
     }
 
-    /// A page has one approval at most. It comes again after a gap, which may have taken a freeze.
-    fn turn_of(&mut self, mut page: Page) -> Option<Turn> {
-        let (approval, reason) = match page.certificates.pop() {
-            Some(clear) => (Some(clear), None),
-            None => page.held.pop().unzip(),
-        };
-        let clearance = reason.as_ref().map(|it| it.cause.clearance());
-        self.reason = reason;
-        if let Some(cause) = page.notes.gap {
-            match approval {
-                Some(frozen) if clearance == Some(Clearance::Frozen) => {
-                    self.untold = Some(Turn::Held(frozen.into(), Clearance::Frozen));
-                }
-                Some(approval) => self.payer.put_back(page.shard, &approval),
-                None => {}
-            }
-            return Some(Turn::Gap(cause));
+    /// A gap may have taken a freeze, so the approvals of its page come again after it.
+    fn batch_of(&mut self, page: Page) -> Batch {
+        let Page { shard, certificates: act, held, notes, .. } = page;
+        if notes.gap.is_none() {
+            return Batch { act, held, gap: None };
         }
-        let approval = Box::new(approval?);
-        Some(match clearance {
-            Some(held) => Turn::Held(approval, held),
-            None => Turn::Act(approval),
-        })
+        // The frozen ones are owed already.
+        let (frozen, revoked): (Vec<_>, Vec<_>) =
+            held.into_iter().partition(|(_, why)| why.cause.clearance() == Clearance::Frozen);
+        for approval in act.iter().chain(revoked.iter().map(|it| &it.0)).rev() {
+            self.payer.put_back(shard, approval);
+        }
+        Batch { act: Vec::new(), held: frozen, gap: notes.gap }
     }
 }

@@ -45,7 +45,7 @@ mod service;
 mod tray;
 mod watch;
 
-pub use approvals::{Approvals, Owing, Turn};
+pub use approvals::{Approvals, Batch, Owing, Turn};
 pub use bulk::{BulkReceiver, BulkSender, Submission};
 pub use client::{Client, SUBMIT_WINDOW_MS, nonce, terms};
 pub use clock::now_ms;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use quorate_client::{Client, ClusterFile, Committee, Options, Turn, guards, terms};
+use quorate_client::{Client, ClusterFile, Committee, Options, guards, terms};
 use quorate_crypto::{Algorithm, BulkVerifier, SecretKey};
 use quorate_protocol::stream::{Notice, Selection};
 use quorate_protocol::*;
@@ -93,17 +93,25 @@ async fn main() -> Result<()> {
     timed("votes in bulk", count * threshold - IN_TURN, votes.err_into().try_collect::<Vec<_>>())
         .await?;
 
-    let pay = async {
-        let selection = Selection { committee: Some(committee), ..Selection::default() };
-        let (pinned, mut paid) = ([Committee::trusting(epoch.clone())], Vec::new());
-        let mut approvals = client.approvals_of(pinned, selection, Default::default()).await?;
-        while paid.len() < count {
-            let Turn::Act(certificate) = approvals.next().await? else { bail!("it was not clear") };
-            paid.push(certificate);
-        }
-        Ok(paid)
-    };
-    let paid = timed("feed, 1 to a page", count, pay).await?;
-    ensure!(offered.into_keys().eq(BTreeSet::from_iter(paid.iter().map(|it| it.open.body.id()))));
+    for most in [1, 4, 16, 256] {
+        let pay = async {
+            let selection = Selection { committee: Some(committee), ..Selection::default() };
+            let (pinned, mut paid) = ([Committee::trusting(epoch.clone())], Vec::new());
+            let mut approvals = client.approvals_of(pinned, selection, Default::default()).await?;
+            while paid.len() < count {
+                let batch = approvals.next_batch(most).await?;
+                ensure!(batch.held.is_empty() && batch.gap.is_none(), "it was not clear");
+                paid.extend(batch.act);
+            }
+            Ok(paid)
+        };
+        let paid = timed(&format!("feed, {most} to a page"), count, pay).await?;
+        ensure!(
+            offered
+                .keys()
+                .copied()
+                .eq(BTreeSet::from_iter(paid.iter().map(|it| it.open.body.id())))
+        );
+    }
     Ok(())
 }

@@ -112,6 +112,11 @@ impl Payer {
         &self.places
     }
 
+    /// Changes [`PayerOptions::approvals_per_page`] from the next page on.
+    pub fn set_approvals_per_page(&mut self, most: usize) {
+        self.options.approvals_per_page = most;
+    }
+
     /// Takes a shard's next page.
     pub fn handle_page(&mut self, page: CheckedPage) {
         self.in_hand.push_back(page);

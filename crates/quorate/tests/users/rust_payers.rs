@@ -4,7 +4,7 @@ use crate::backup::{RESTORED, close_proving};
 use crate::desk::{Desk, treasury};
 use crate::holds::chosen;
 use crate::restores::lose_and_restore;
-use quorate_client::{Approvals, Client, ClusterFile, Committee, Owing, Turn};
+use quorate_client::{Approvals, Batch, Client, ClusterFile, Committee, Owing, Turn};
 use quorate_protocol::Clearance;
 use quorate_protocol::reply::GapCause;
 use std::time::Duration;
@@ -28,6 +28,59 @@ async fn next(approvals: &mut Approvals) -> Turn {
 
 fn is_act_on(turn: Turn, payload: &str) -> bool {
     matches!(turn, Turn::Act(it) if it.open.body.payload.0 == payload)
+}
+
+async fn next_batch(approvals: &mut Approvals, most: usize) -> Batch {
+    let batch = tokio::time::timeout(Duration::from_secs(60), approvals.next_batch(most)).await;
+    batch.expect("another batch comes").unwrap()
+}
+
+fn to_pay(batch: &Batch) -> Vec<String> {
+    batch.act.iter().map(|it| String::from_utf8_lossy(&it.open.body.payload.0).into()).collect()
+}
+
+/// Opens and approves a decision for each letter.
+fn approve(desk: &Desk, letters: &str) {
+    for letter in letters.chars() {
+        desk.id(&format!("quorate decision open treasury {letter} {HONEST}"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_freeze_stops_the_next_batch_and_its_approvals_come_in_order_after_the_thaw() {
+    let desk = treasury(ONE_SHARD);
+    approve(&desk, "abcde");
+    let pinned = [chosen(&desk, "treasury")];
+    let mut before = follow(&desk, &pinned, Owing::default()).await;
+    assert_eq!(to_pay(&next_batch(&mut before, 2).await), ["a", "b"]);
+    desk.json(&format!("quorate rotation propose treasury --freeze {HONEST}"));
+    let frozen = next_batch(&mut before, 2).await;
+    assert_eq!((frozen.act.len(), frozen.held.len()), (0, 2));
+    desk.json(&format!("quorate rotation propose treasury --unfreeze {HONEST}"));
+    let (mut after, mut paid) = (follow(&desk, &pinned, before.position().clone()).await, vec![]);
+    while paid.len() < 3 {
+        paid.extend(to_pay(&next_batch(&mut after, 2).await));
+    }
+    assert_eq!(paid, ["c", "d", "e"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_approvals_of_a_batch_with_a_gap_come_after_it_once_and_in_order() {
+    let desk = treasury(ONE_SHARD);
+    approve(&desk, "a");
+    let pinned = [chosen(&desk, "treasury")];
+    let mut before = follow(&desk, &pinned, Owing::default()).await;
+    assert_eq!(to_pay(&next_batch(&mut before, 9).await), ["a"]);
+    approve(&desk, "bcd");
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    let (mut after, mut paid) = (follow(&desk, &pinned, before.position().clone()).await, vec![]);
+    let gap = Batch { gap: Some(GapCause::Restart), ..Batch::default() };
+    assert_eq!(next_batch(&mut after, 9).await, gap);
+    approve(&desk, "e");
+    while paid.len() < 4 {
+        paid.extend(to_pay(&next_batch(&mut after, 9).await));
+    }
+    assert_eq!(paid, ["b", "c", "d", "e"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
