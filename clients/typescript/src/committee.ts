@@ -96,20 +96,28 @@ export class Committee {
       const opt_out = "`noReference: true`";
       call("check_opening", { reference: asked.reference, no_reference, opt_out });
       const body = { ...asked, ...by, terms: terms(), payload: payloadOf(opening) };
-      const { message } = call<Digest>("open", { open: body });
-      return unsent({ open: { body, signature: await signatureBy(opener, message, body) } });
+      const { id, message } = call<Digest>("open", { open: body });
+      const signature = await signatureBy(opener, message, body);
+      return { id, request: unsent({ open: { body, signature } }) };
     };
     // All are signed first, so that a bad payload cannot strand decisions already sent.
-    const requests = await Promise.all(Array.from(openings, sign));
+    const all = await Promise.all(Array.from(openings, sign));
+    const requests = all.map((it) => it.request);
     const replies = await this.client.batch(requests, options);
     const results: (Decision | Failure)[] = [];
-    for (const [at, request] of requests.entries()) {
-      const [open, reply] = [request.open.body, replies[at]];
-      const item =
-        reply instanceof Failure
-          ? reply
-          : await after(request, this.run<DecisionItem>("opened", { open, reply }, options));
-      results.push(item instanceof Failure ? item : new Decision(this, item));
+    let checked: DecisionItem | undefined;
+    for (const [at, { id, request }] of all.entries()) {
+      const [open, reply] = [request.open.body, replies[at] as wire.Opened | Failure];
+      if (reply instanceof Failure) {
+        results.push(reply);
+      } else if (checked && (reply.id ?? id) === id && isUnder(checked, reply)) {
+        // Nearly all open as they were sent, under an epoch that the core has just verified.
+        results.push(new Decision(this, { ...checked, id, request: open }));
+      } else {
+        const opened = this.run<DecisionItem>("opened", { open, reply }, options);
+        const item = await after(request, opened);
+        results.push(item instanceof Failure ? item : new Decision(this, (checked = item)));
+      }
     }
     return results;
   }
@@ -201,6 +209,10 @@ export class Committee {
     const terms = await this.run<wire.Terms>("terms", { timing }, options);
     return () => ({ ...terms, nonce: newNonce() });
   }
+}
+
+function isUnder({ epoch, epoch_hash }: DecisionItem, reply: wire.Opened): boolean {
+  return reply.tally.epoch === epoch && reply.epoch_hash === epoch_hash;
 }
 
 function payloadOf({ payload }: Opening): wire.Payload {

@@ -105,6 +105,23 @@ test("a server cannot swap what is voted on", async (t) => {
   await assert.rejects(committee.rotation(loose.id), /another proposal/);
 });
 
+test("a true answer to one open of a batch vouches for no other", async (t) => {
+  const { script, committee } = await proxied(t);
+  const other = await committee.open({ payload: "other", noReference: true }, alice);
+  script("/batch", async (send) => {
+    const answers = await send();
+    answers[1].reply.epoch_hash = "1".repeat(64);
+    answers[2].reply.tally.epoch = 2;
+    answers[3].reply.id = other.id;
+    return answers;
+  });
+  const openings = [..."abcde"].map((payload) => ({ payload, noReference: true }));
+  const results = await committee.openMany(openings, alice);
+  const told = results.map((it) => (it instanceof Unknown ? "unknown" : it.text));
+  assert.deepEqual(told, ["a", "unknown", "unknown", "unknown", "e"]);
+  assert.deepEqual(results[4].request, (await committee.decision(results[4].id)).request);
+});
+
 test("a server cannot invent or rewind epochs", async (t) => {
   const { script, committee, read } = await proxied(t);
   script("/decisions", async (send) => ({ ...(await send()), epoch_hash: "1".repeat(64) }));
