@@ -37,10 +37,10 @@ These are shares of the main thread's 1,282 busy samples for 4,980 opens in Type
 
 | Step | Share |
 |---|---|
-| Having the core check each answer, which encoded, decoded and hashed the open again | 19% |
+| Having the core check each answer, which encoded, decoded and hashed the open again | 13% |
 | Handing each signature to WebCrypto's threads | 19% |
 | The core's checks and digest before the signature | 14% |
-| Encoding the batch, and the core's `submit` | 18% |
+| Encoding the batch, and the core's `submit` | 23% |
 | Collecting garbage | 7% |
 
 The first row is gone. An answer that names the open as it was sent, under an epoch that the core has just verified, needs no second check. Python already did so. In four pairs side by side, the process's CPU for an open fell from 356, 360, 343 and 340 µs to 289, 301, 264 and 291.
