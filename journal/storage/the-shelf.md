@@ -87,7 +87,7 @@ The manual's table for a year is calculated from the study's bytes for a decisio
 
 ## What is left
 
-- Nobody who did not write it has tried it on real processes. No real cloud store, no TLS endpoint and no shared file system has been tried either.
+- A model that did not write it has [tried it on real processes](../testing/the-shelf-on-real-processes.md). No real cloud store, no TLS endpoint and no shared file system has been tried.
 - `fleet status` has notes on trouble and on a lag of over a minute. The figures of lag and scrubbing are only in the metrics, since a node's report has a fixed layout.
 - A lost archive cannot be computed again once the packs no longer reach entry 1: after a prune, or if a retention had trimmed the log before the order. That needs one of the two options that were not built. Nor is a base computed from the packs if every copy of it is lost.
 - A replica trims without looking at the stores again. If both lose a pack within the window, only the scrubber's pass can save it.

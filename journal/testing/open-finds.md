@@ -18,8 +18,8 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ## Seen, but with no test
 
-- With a shelf and a retention, archived records that are destroyed on every replica cannot be computed again once the first pack is pruned. The shelf's CPU at the peak is unmeasured, a refill missed its goal, and no outsider has tried it. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
-- [A time lock leaves T14 open](copies-stops-and-keepers-on-real-processes.md#a-time-lock-leaves-t14-open). In a 2-of-3 with a lock, let Alice approve a decision, run `key revoke` on Carol's key, and approve with that key while the revocation waits. The vote counts at once, Bob's is refused, and the approval is held for ever.
+- With a shelf and a retention, archived records that are destroyed on every replica cannot be computed again once the first pack is pruned. The shelf's CPU at the peak is unmeasured, and a refill missed its goal. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
+- With both stores of a shelf gone, the nodes made about 7,600 failed fetches, most likely in the 10 s of one export. In another run with large payloads, the rate fell to a fifth for 70 s, and nobody has traced why. [The trial](the-shelf-on-real-processes.md#smaller-things) has both.
 - An old copy that is unpacked over a node's data [still counts in four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk), by reading. No seed draws an unpacking.
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.
 - In the simulator, opens with references wait for a rotation after a salvage, so a committee that cannot rotate never gets those back.
@@ -60,6 +60,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 
 ## Not tried
 
+- D2's cure on real machines that resume with their memory. [A trial](six-cures-on-real-processes.md#a-watch-and-a-list-after-a-rollback-d2) put back only the disks. Nor has the fix of [an empty pack](the-shelf-on-real-processes.md#the-find-an-empty-pack-was-never-mended) been run on real processes, or against S3.
 - The probe, through a balancer, of an old node that is cut off but alive.
 - `--give-up-timeline` during the upgrade, a shard's loss in a partial pardon, and a power cut while the index of references is made anew.
 - No seed draws a shard with no room for proposals. M93's rule was not measured for false alarms, and the floods that found M60 were not measured again.
