@@ -17,7 +17,7 @@ The script noted each outcome that it was told, and fetched that certificate at 
 | 12 rounds of kills as a checkpoint or an archive appeared or a file was deleted, with a window of 4 s. Then each node was wiped in turn, and one store was taken away | 418 | All were whole |
 | Three nodes and MinIO, with a window of 12 s and 12,445 further decisions of 60 KB. A node was killed twice as a segment began, and twice as one was deleted | 1,433 | All were whole, and so were 1,000 of the further ones. Each store had 727 MiB, and each node 220 |
 | Seven nodes with three replicas. Copies of running nodes were put back after 25 s: one replica, a whole shard, the whole fleet, two replicas, and a whole shard again | 1,580 | Nothing from before a copy was lost, and nothing at all while one replica was left. Otherwise 274 later ones read `interrupted`, and four read `open` again, as [the promises allow](../../docs/promises.md#if-most-of-a-shard-is-rolled-back). Packing went on each time, and the other 1,302 were whole at the end |
-| Every pack of one store got a flipped bit, was cut, grew, or was replaced by another pack. Then the same in the other store. Then one store was emptied and labelled, the two changed places, and one and then both were taken away | 1,270 | The scrubber had mended each store within 20 s, with 354 puts in all. The refilled store alone gave all 1,076 certificates of that time. With both gone, old certificates and an export got `busy`. `label` refused the exchanged stores |
+| Every pack of one store got a flipped bit, was cut, grew, or was replaced by another pack. Then the same in the other store. Then one store was emptied and labelled, the two changed places, and one and then both were taken away | 1,270 | The scrubber had mended each store within 20 s, with 354 puts in all. One object stayed in a single store, and I took it for a pack that a kill had left unlisted. The refilled store alone gave all 1,076 certificates of that time. With both gone, old certificates and an export got `busy`. `label` refused the exchanged stores |
 | MinIO was paused for 35 s, and later killed. Each node was then wiped in turn, one of them with both stores away. The fleet was backed up under load, drilled and restored | 1,108 | Each refill took under a second. All 814 from before the backup were whole in the drill, which put nothing in the directory. The restored fleet packed again, and its own backup verified |
 | Every pack of one directory was replaced by a named pipe, so that reads hang. Then the same in the other | 892 | All were whole, and the nodes still stopped within a second |
 | A retention of 2 minutes, a prune of 27 packs, and a restore of that backup | 1,045 | None was missing that had ended in the last 95 s. Older ones were whole or past the retention. `prune` refused the drill's backup |
