@@ -13,7 +13,7 @@ With round trips of 70, 140 and 200 ms, a study measured a median vote of 293 ms
 |---|---:|---|
 | Leaders in the clients' zone, and no more | 215 ms | Needed too |
 | **And each voter tells the followers what it has accepted** | 147 ms | Chosen. Claims and records mean what they did, so elections and recovery are untouched |
-| And the clocks are read with the commit | 78 ms | Rejected. A request that was never answered could end as `interrupted` after an ordinary outage, and keep its reference. An entry's effect would also depend on a later entry, which every replay ignores |
+| And the clocks are read with the commit | 78 ms | Rejected. A request that was never answered could end as `interrupted` after an ordinary outage, and keep its reference. An entry's effect would also depend on a later entry, which every replay ignores. The prototype is commit `074a8523`, on top of 0.9.0 |
 | Answer once the leader's region has recorded the commit | | Wrong. That region burns in a power cut, and the rest hold two acceptances and no record |
 
 A follower commits by the rule that a unanimous winner already uses: a quorum has claimed the entry in its own term, under the membership that holds there. It applies nothing sooner, since only the leader says what is stable.

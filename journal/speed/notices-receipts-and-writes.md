@@ -109,7 +109,7 @@ Two fifths of its share is the function that takes a block from a free list, whi
 ## What is open
 
 No whole run confirms these gains here. On a quiet machine, a build from before them and before the longer beat gave 3,889 and 3,791 decisions a second per core with signers.
-Its p99 was 41 to 44 ms for votes, 52 to 57 for notices and 61 to 66 for deliveries, and its loops were 80 to 94% busy. Part of those gaps is the 12 ms that [streams and feeds wait](fewer-writes.md#the-price), which may be worth less beside a longer beat.
+Its p99 was 41 to 44 ms for votes, 52 to 57 for notices and 61 to 66 for deliveries, and its loops were 80 to 94% busy. Part of those gaps is the 12 ms that [streams and feeds wait](fewer-writes.md#the-price), which may be worth less beside a longer beat. Commit `93b6800f` shortens them. It has not been built or timed.
 
 Fat LTO with one codegen unit was not tried again; it [lost or tied](optimised-build.md) twice.
 The optimised build's tools and its training workloads still run, but its two compilations were not repeated.

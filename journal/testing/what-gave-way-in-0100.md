@@ -170,3 +170,6 @@ A model that wrote none of the changes below checked each.
 | A shard with over 128 outcomes a minute | Moved, **but by a bound on cost and not by a twin.** Any cure stores a bit for each outcome on every node. The case needs the loss of every replica of the kept timeline, and 0.9.0 did keep that second after a plain copy |
 | T1's expected failure | It became two passing tests, and **the payment is still made.** A founding needs its stamp there, and only programs of 0.9.0 then act, as they do in any committee that has revoked a key |
 | B23's last case | Accepted. It needs the true entry to be on no running replica, and a test runs both executions |
+| The deaf replica's script plays 20 seeds | Stricter |
+| A backlog in the client holds up no governance | Stricter. The proposal must now be sent at once, and a second test has the converse |
+| The simulator's allowance for a wait counts the farthest hop | Accepted. It is unchanged for every scenario with no distance, and only new scenarios have any |

@@ -1,65 +1,63 @@
-# What is left of level 8's fixes
+# What is left for 0.10.0
 
-> Where the losses, the main job, payments, the walls of age and the planted bugs stand, the finds that no other list has, and what to do next.
+> Where the main job, the losses, payments, the shelf and the tidying stand against their goals, and what to do next, in order.
 
-The [known issues](../../docs/known-issues.md) and the [open finds](open-finds.md) have the older rows. All testers and fixers were models.
-
-## Do these first
-
-Losses and wrong answers come before any work on speed.
-
-| | State | Next step |
-|---|---|---|
-| M13, a busy shard | It can lose the last second before a fork, **which 0.9.0 kept** after a plain copy | A hash for every outcome would cure it, at a cost in ledger |
-| V31 | [Mended](../consensus/storing-the-passage.md), but for an original that stopped within a minute of its first decision | The cure adds a second wave to each rotation, from 21 to 44 ms in the simulator. Design the seal of storms together with that entry's cheaper form, since a mark that needs no sync would reopen V31 |
-| M96, and M13 at level 7 | [A second reader](what-gave-way-in-0100.md#a-later-reading) refused the arguments that no fix exists | Give each two executions with equal ledgers, or a cure |
-| T14 under a time lock | The stolen key's approval counts at once while the revocation waits. Nothing is paid wrongly | Write the failing test, and defer for a waiting revocation too |
-| C7 | [A killed keeper is mended](../clients/when-a-keeper-is-killed.md). A child still escapes if the executor is killed too, and it has closed its files | Give each payer a namespace of process ids, where one is allowed |
-| V10 | [No client's veto needs the chain](../clients/bugs/v10-a-veto-waited-for-a-chain.md). Other reads of a new client still wait | Trace why a line for chains alone lost reads |
-| T1, stamps at level 7 | It remains on a shard that has lost data and has a leader of 0.9.0 | It is kept, since foundings must go on during an upgrade, and a node and a payer of 0.9.0 do the acting |
-| A reason stops an old payer | After `finish-upgrade`, a rejection with a reason stops an executor of 0.9.0, which then advises `--allow-gaps`. That would skip a payment. Only the changelog warns | Give a client that does not understand reasons a plain refusal, or a proof without that rejection |
-
-The [open finds](open-finds.md) also have three holes in judges that the second reader found.
+The [known issues](../../docs/known-issues.md) and the [open finds](open-finds.md) have single bugs. [The figures](../speed/the-figures-of-0100.md) have every quiet run. All testers and fixers were models.
 
 ## The main job
 
-No work on speed has begun, since the rows above come first. That leaves the path of a vote, storms of rotations and regions.
+| Goal | State | Next step |
+|---|---|---|
+| The peak at 1.4 times 0.9.0, with no longer a median | **Missed.** Nearly all the gain is [the beat of 8 ms](../speed/sealing-on-the-clocks.md), which lengthens the median. [The path of a vote](../speed/one-path-for-a-vote.md) and [notices](../speed/notices-receipts-and-writes.md) gave a few percent | A beat of 12 ms gave 1.23 times, at a median of 22 ms. Untried are replies, the log's writer, checkpoints, fat LTO and the optimised build. A p99 of 248 ms in one quiet run is untraced |
+| With signers, every p99 under 50 ms | **Missed,** and the longer beat adds to it | `93b6800f` shortens the waits of streams and feeds, and has never been timed. The thread `disk-lookup` took 23 s of a run's CPU, which nobody has explained |
+| 60 nodes under 20 ms, for no more CPU | The median fell from 35 ms to about 20, but for more CPU | `2153abb7` cut the simulated frames, and showed no gain on real processes |
+| Rotations in a storm under 250 ms | **Missed,** though [signatures have left the loop](../speed/signatures-off-the-loop.md). The loop is still over 90% busy, with a flat profile | The leader finds each vote's proposal about eight times. Seats, batches and tallies are not built, on an estimate from a busy machine |
+| Bystanders do not wait for the fleet | [Seals](../fleet/seals.md) are built. The gain is shown in the simulator and with slowed disks | Give seals a metric, and the independent check a load that meets them. Model S, T and the dates. Spread the syncs on a shared disk |
+| 3,000 nodes, on one machine and on many | **Not run** on level 8, and neither are five separate machines | Write the question in the journal first. `docs/scale.md` still has older figures |
+| Regions | [Leading zones](../fleet/leading-zones.md) and [found commits](../consensus/followers-find-the-commit.md) are built, and halve a vote's wait | [A read that crosses once](../consensus/reads-that-cross-once.md) is only designed. A lost leading region holds a request for 2.5 s. Lossy links are a known issue |
+| Overload | [A ceiling on opens](../serving/a-ceiling-on-opens.md) has replaced the pacer. Almost nothing expires, but waits are not normal within 3 s on every layout | **One calm peak on a busy machine refused 12% of its opens,** and that has no paired run |
+| Dead nodes | [They are excused](../fleet/excusing-the-dead.md), and [`fleet recover`](../fleet/one-command-to-recover.md) is built | Not begun: a node that refills itself, V23, the stalls K3, M94, M128, M86, M63 and J27, the memento, and the worst second after a leader fails at the peak |
+| The libraries | A feed clears over 10,000 approvals a second [only in batches](../clients/one-read-for-a-batch.md), and not in TypeScript | Python and TypeScript are not shown to open at half of Rust's rate |
 
-- **Overload (V12)** is narrowed. [A ceiling on opens](../serving/a-ceiling-on-opens.md#the-last-runs) has replaced the pacer, and that entry lists the aims which it still misses.
-- V20, V24, V25 and V28 are mended. [The dead witness](../fleet/excusing-the-dead.md) (V13) and [`fleet recover`](../fleet/one-command-to-recover.md) are built. [V18](../fleet/leading-zones.md) is mended. A node that refills itself, V23 and the older stalls are not begun.
+The leader's `RefCell`s are still in the replicated state.
+
+## Losses and wrong answers
+
+None is known within the promises' bounds. D2, M96, T14, B23, M13's lost logs, V10's vetoes and the old payer beside a reason were mended before any change for speed was landed.
+These were moved or narrowed and **not cured,** as [the second reading](what-gave-way-in-0100.md#after-that-reading) says:
+
+| | What remains |
+|---|---|
+| M13, a busy shard | It can lose the last second before a fork, which 0.9.0 kept. It is past the bounds by a bound on cost, and not by two equal executions |
+| M13 at level 7, T1, M96 before 0.8.0, and B23 with no true copy running | Each is past the bounds, with its executions in a test |
+| V31 | No design can end it, but [one could narrow it](../consensus/a-copy-that-wins.md#what-is-not-proved) |
+| C7 | A detached child can still pay beside the next try, if its keeper and the executor are both killed. **That is not past the bounds, and has no test.** A PID namespace would cure it |
+
+Before their issue can be closed:
+
+- [The older cases](the-older-cases-on-0100.md) must all have a verdict.
+- No outsider has tried D2's own case (resumed memory), B13, B23, M96, C7 or E33 on real processes. [Six other cures](six-cures-on-real-processes.md) held.
+- No random seed plants a foreign entry, notices a revoked key's vote that counts at once, or draws the verdict `mixed`.
+- `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` approved 99.95% before the changes for speed, and needs a quiet run on this code.
 
 ## Payments and the shelf
 
-Both are built, and each entry ends with what it leaves: [the gate](../payments/the-gate.md), [policies and stoppers](../rules/policies-and-stoppers.md), [slow keys](../clients/slow-keys.md) and [the shelf](../storage/the-shelf.md).
+- [An outsider redid the 200 vaults](two-hundred-vaults.md), and the gate's rate and the slow key meet their goals. V27 has not been tried in a browser by an outsider. `old_replies_hide_a_freeze` failed there with the Python client of 0.9.0, and needs today's. Vouchers have no test vector, and no verifier in Python or TypeScript. No second reader has seen the thief test's new workload.
+- **The shelf misses its goal badly at the peak.** In one pair of runs with references and a window of 10 s it cost 37% more CPU, and opens waited 17 s. Nobody has traced that. [Its trial](the-shelf-on-real-processes.md) found no wrong answer. The Helm chart has no setting for it.
+- [The walls of age](../storage/costs-that-grew-with-age.md) that remain: a cold index takes 5,700 to 6,400 of 8,000 opens a second (V14), a restart after a year takes 11 times as long, a backup with nothing new lists every file, a decision takes more bytes at 500 a second, and old nodes under load gave back 38% of their disks where the goal is 40%.
 
-- Nobody but their authors has tried the page's new jobs or the shelf on real processes. [The gate with 200 vaults](two-hundred-vaults.md) has been tried, and so have [stoppers and policies](copies-stops-and-keepers-on-real-processes.md).
-- The shelf's cost at the peak has not been measured on a quiet machine, and neither has the gate's rate.
-- In one pair of runs on a busy machine with a window of 10 s, a shelf cost 42% more CPU, where the goal is 5%.
-- Vouchers have no test vector, and no verifier in Python or TypeScript.
-- The new process tests of V20 and V24 in Python and TypeScript have not run 20 times.
+## Tidying and the release
 
-## Speed against 0.9.0
-
-The two suspected regressions [were not regressions](../speed/recovery-between-faults.md), and the run under faults now approves 99.95%. That entry has two leads for the work on storms.
-
-At `42f198d8` [the peak costs the same](../speed/what-the-fixes-of-level-8-cost.md#with-policies-stoppers-the-shelf-and-the-second-wave) as in 0.9.0, and rotations in a storm are somewhat slower. `python measure/loads.py OLD NEW --loads peak signers rivals --rounds 3` repeats that.
+- Not begun: `legacy/`, the split of `Host`, one function for a majority, `prometheus-client`, and the field's words in the code.
+- The manual has a tutorial, a picture, and a runbook and known issues by symptom. The other pages are still compressed, and the README's and `docs/scale.md`'s figures are of older releases. [A newcomer](a-newcomer-and-three-incidents.md) found three misleading messages of `fleet status` and `fleet recover`, which are not mended. Nobody has followed a vote and a rotation through the code.
+- The version, the fixtures of level 8 and the release itself are to do.
 
 ## Checks that have not been made
 
-- No tester has run the cures of D2, M104 or B13 on real processes. E33's trial could not confirm that its order had been stored. No seed draws the verdict `mixed` on a data directory.
-- The [two changes to how an order is answered](../consensus/storing-the-passage.md#a-move-overtook-the-answer-to-its-own-order) have had no attack on paper, and no test of their own.
-- The test of 300 seeds now runs about 750 before it meets a rebuild amid faults, which makes it the longest part of CI. The simulator should draw that more often.
-- No second reader has seen B11's two executions, the change to B13's test, or the tests' relay, which now passes the client's headers on.
+- A full `audit/run`, and 100,000 fresh seeds. The 600 from 927000000 pass at `bbb3babc`.
+- All planted bugs together, which last ran at `960d6e64`. Those of D2 and M96 have never run, and no seed catches `roll-deleted-early`. Only schedules catch two of the excuses' and four of the seals'.
+- Only its author has attacked the reads that now wait for their batch's clocks. The trial of seals, found commits and excuses [may have met few seals](seals-and-excuses-on-real-processes.md#what-this-does-not-show). No outsider has tried leading zones or the ceiling on opens.
+- No second reader has seen B11's two executions, the change to B13's test, or the tests' relay, which passes the client's headers on.
 - A repeated backup rereads only part of the earlier one, so rot in 36 TB can hide for 25 days. That is narrower than in 0.9.0, and needs a second opinion.
-- The planted bugs last ran in full at `960d6e64`, where 132 of 132 tests caught theirs. Five later ones have never run, and no seed catches `roll-deleted-early`. Ten crates depend on the macro without using it.
-- A full `audit/run`, the scripts of 0.8.0's first cases, and a fleet of 3,000 nodes have not run on level 8. The rollbacks of older scripts need `cp data/id-* old/` to go unnoticed.
+- The new process tests of V20 and V24 in Python and TypeScript have not run 20 times.
 - `a_starved_fleet_only_slows_down` sits exactly at its limit of eight elections. Three scripts of the simulator pass only with their own seed.
-
-## The walls of age
-
-V2 and V15 to V17 are mended. [The journal](../storage/costs-that-grew-with-age.md) has the figures of what is not:
-
-- With a cold index, a shard takes 5,700 to 6,400 of 8,000 opens a second (V14).
-- A restart after a year takes 11 times as long as after five weeks, and a backup with nothing new still lists every file.
-- At 500 decisions a second, a decision still takes more bytes than at the peak.
-- After a fleet doubled, its old nodes gave back 48% of their disks when idle, and 38% under load. The goal is 40%.
