@@ -8,9 +8,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Three of a busy node's commits.
-const ROUND: Duration = Duration::from_millis(12);
+const ROUND: Duration = Duration::from_millis(6);
 /// A round with so many outcomes is busy. That is over 10,000 a second.
-const BUSY_OUTCOMES: usize = 128;
+const BUSY_OUTCOMES: usize = 64;
 
 pub(crate) struct Rounds {
     ends: Instant,

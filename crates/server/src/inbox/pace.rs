@@ -8,10 +8,10 @@ use tokio::time::Instant;
 
 /// The first notice waits so long for each stream, within these bounds.
 const LINGER_PER_STREAM: Duration = Duration::from_micros(150);
-const LINGER: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(5));
+const LINGER: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(3));
 /// While mail keeps coming, wake-ups are so far apart for each stream, up to the most.
 const SPACING_PER_STREAM: Duration = Duration::from_micros(300);
-const MOST_SPACING: Duration = Duration::from_millis(12);
+const MOST_SPACING: Duration = Duration::from_millis(8);
 
 /// The last wake-up.
 pub(super) struct Woken {
