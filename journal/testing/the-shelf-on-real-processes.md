@@ -41,7 +41,7 @@ Cut one pack to no bytes in one store, and wait for ten windows. It was still em
 
 An empty file is a common way for a copy to fail. In the first run of the fifth schedule I emptied one store while the other had such packs. Some packs then never came back to the emptied store, and a certificate got `busy` after the store had its label again. I ended that run, and repeated it with packs that were cut to one byte.
 
-`bbb3babc` takes such an object for a damaged one, and has a unit test on a directory. It also mends the advice `quorate shelf label`, which named no command. I did not run that commit.
+`bbb3babc` takes such an object for a damaged one, and has a unit test on a directory. It also mends the advice `quorate shelf label`, which named no command. With it, the script that had shown the fault passed on a directory and on MinIO.
 
 ## Smaller things
 
