@@ -62,7 +62,7 @@ The move lasts as long as the connection. A short outage can cause it on a good 
 ## What is open
 
 - **The goal of 5,000 decisions a second with no election and no refusal is not shown.** No run here was free of elections, with or without loss. In the one log that we read through, the nine were six handovers by nodes short of CPU, and three returns. A quiet machine must tell whether any remain.
-- At 1,000 a second with loss and jitter, there were 11 elections, 8 handovers for want of CPU, and a longest vote of 1.2 s. Of 19,853 opens 28 were refused, and the bench counted 27 `too_late`. CONTROL
+- At 1,000 a second with loss and jitter, there were 11 elections, 8 handovers for want of CPU, and a longest vote of 1.2 s. Of 19,853 opens 28 were refused, and the bench counted 27 `too_late`. The same load with no loss, beside a build, had 37 elections and 4,778 refusals, so this machine could not judge that rate.
 - At 70/140/200 ms and 250 a second with loss and jitter, there were 27 elections, 16 handovers for want of CPU, no refusal, and a longest vote of 1.4 s.
 - No test in the suite loses real packets. Unit tests cover the rule, and only the rig covers the move.
 - A link that is full for any other reason still holds heartbeats behind entries. The next step would be to bound what a leader sends by what the link has lately carried.
