@@ -14,7 +14,7 @@ The [known issues](../../docs/known-issues.md) and the [open finds](open-finds.m
 | Rotations in a storm under 250 ms | **Missed,** though [signatures have left the loop](../speed/signatures-off-the-loop.md). The loop is still over 90% busy, with a flat profile | The leader finds each vote's proposal about eight times. Seats, batches and tallies are not built, on an estimate from a busy machine |
 | Bystanders do not wait for the fleet | [Seals](../fleet/seals.md) are built. The gain is shown in the simulator and with slowed disks | Give seals a metric, and the independent check a load that meets them. Model S, T and the dates. Spread the syncs on a shared disk |
 | 3,000 nodes, on one machine and on many | **Not run** on level 8, and neither are five separate machines | Write the question in the journal first. `docs/scale.md` still has older figures |
-| Regions | [Leading zones](../fleet/leading-zones.md) and [found commits](../consensus/followers-find-the-commit.md) are built, and halve a vote's wait | [A read that crosses once](../consensus/reads-that-cross-once.md) is only designed. A lost leading region holds a request for 2.5 s. Lossy links are a known issue |
+| Regions | [Leading zones](../fleet/leading-zones.md) and [found commits](../consensus/followers-find-the-commit.md) are built, and halve a vote's wait | [A read that crosses once](../consensus/reads-that-cross-once.md) is only designed. A lost leading region holds a request for 2.5 s. [Lossy links](../fleet/lossy-links.md) need BBR, and are not measured at 5,000 decisions a second |
 | Overload | [A ceiling on opens](../serving/a-ceiling-on-opens.md) has replaced the pacer. Almost nothing expires, but waits are not normal within 3 s on every layout | **One calm peak on a busy machine refused 12% of its opens,** and that has no paired run |
 | Dead nodes | [They are excused](../fleet/excusing-the-dead.md), and [`fleet recover`](../fleet/one-command-to-recover.md) is built | Not begun: a node that refills itself, V23, the stalls K3, M94, M128, M86, M63 and J27, the memento, and the worst second after a leader fails at the peak |
 | The libraries | A feed clears over 10,000 approvals a second [only in batches](../clients/one-read-for-a-batch.md), and not in TypeScript | Python and TypeScript are not shown to open at half of Rust's rate |
