@@ -1,6 +1,6 @@
 # A distant link that loses packets moves to BBR
 
-> At 1% loss, CUBIC held each link between regions to ten packets in flight, and heartbeats waited behind entries. Moving such a connection to BBR cut 104 to 231 elections to 8 or 9, which is what the same busy machine gives with no loss.
+> At 1% loss, CUBIC held each link between regions to ten packets in flight, and heartbeats waited behind entries. Moving such a connection to BBR cut the elections from 104 and 231 to under 10, which is what the same busy machine gives with no loss.
 
 ## The problem
 
@@ -19,10 +19,10 @@ Elections are counted from the bench's start to its end, which includes its foun
 | CUBIC | 1% | None | 39 | 1,277 | 1,763 |
 | CUBIC | None | 10 ms | 9 | 202 | 237 |
 | Always BBR | 1% | 10 ms | 8 and 6 | 205 and 198 | 297 and 459 |
-| **BBR after loss** | 1% | 10 ms | 9 and 8 | 241 and 265 | 353 and 386 |
+| **BBR after loss** | 1% | 10 ms | 9, 8 and 7 | 241, 265 and 478 | 353, 386 and 623 |
 | BBR after loss | None | 10 ms | 8 | 283 | 583 |
 
-The checker found no violation in any run.
+The checker found no violation in any run. The bench's own longest vote was 0.6 to 0.8 s in the three runs in bold, against 2.3 and 2.6 s with CUBIC.
 
 ## The cause
 
@@ -50,7 +50,7 @@ The rig is not at fault. It keeps packets in order, and TCP saw no reordering. J
 | A second connection for heartbeats | It would spare elections on any full link | Entries would still wait for seconds. Not built |
 | Several connections to each peer | It needs nothing of the kernel | Each adds only 0.2 MB/s to C, and frames lose their order. Not built |
 
-`transport/congestion.rs` looks at a connection after each 32 KiB that it writes. It moves it if the least round trip is 2 ms or more, three packets were sent again, and the slow-start threshold is under 32 packets. We chose those numbers by reasoning, and tried no others. In both lossy runs all 16 ends of the connections between regions moved, within about 15 s of the start in the run whose log we read. None moved in the run with no loss.
+`transport/congestion.rs` looks at a connection after each 32 KiB that it writes. It moves it if the least round trip is 2 ms or more, three packets were sent again, and the slow-start threshold is under 32 packets. We chose those numbers by reasoning, and tried no others. In the first two lossy runs all 16 ends of the connections between regions moved, within about 15 s of the start in the run whose log we read. None moved in the run with no loss.
 
 The move lasts as long as the connection. A short outage can cause it on a good link, which then pays for BBR's probes until it reconnects.
 
