@@ -240,3 +240,9 @@ In the run that refused, signatures waited 130 to 310 ms at loads that the same 
 - **A small client on the overloaded credential** can be refused for four seconds, and then meets the rule on brief lives. Its worst open waited 10 s in most runs with one credential, against 2 to 10 s with the pacer. With its own credential it waited under 0.7 s.
 - **The pacer finished more on one core,** since seconds of backlog make large batches.
 - The stricter detours and handovers have not run on a fleet of small machines, and nobody has counted how many random seeds meet the ceiling.
+
+## An idle node refused a batch of foundings
+
+`a_flood_of_foundings_is_checked_at_its_rate_and_a_crowded_machine_checks_fewer` failed once in CI, and then in 54 of 240 runs on a busy machine. Every founding of its first batch was turned away.
+A founding went by one sample of the wait, and that counts the time for which its socket has had unread input. So a large batch that took 60 ms to read refused itself, as a plan of hundreds of vaults would have.
+Foundings are now refused only once the waits have been that long for half a second, over at least five batches. The test is unchanged. A surge of opens on a calm node is still judged by one sample, once it is past the least ceiling.
