@@ -14,13 +14,13 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A loss stands as a report](rules/lost-reports.md): After a restore, the service refuses each committee's next thaw until a quorum signs a pardon of `lost`.
 - [Named rules: clauses in the epoch, chosen at the open](rules/named-rules.md): An epoch has a threshold or named rules. A decision names one, a single `Jury` counts it everywhere, and a decision without a rule has no more bytes than before.
 - [A policy's hash and stoppers in the epoch](rules/policies-and-stoppers.md): The epoch holds the hash of the document that says what a vault pays, and lists the members who may stop a decision. The service never reads the document. A stop is a withdrawal that keeps its reference, and an edit of the policy yields to a waiting revocation.
-- [A rejection's reason travels in its signature](rules/reasons-for-rejections.md): A key signs the reason together with its rejection, and the text goes in the signature's envelope. So votes, log entries and certificates have no new field, and nobody can drop or change a reason. A client of 0.9.0 cannot read such a certificate.
+- [A rejection's reason travels in its signature](rules/reasons-for-rejections.md): A key signs the reason together with its rejection, and the text goes in the signature's envelope. So votes, log entries and certificates have no new field, and nobody can drop or change a reason. A client of 0.9.0 cannot read it, and so gets its proofs without that rejection.
 - [A hold is a record in the ledger](rules/recorded-holds.md): From level 8 each hold is written to the ledger as it begins, and ends when an epoch revokes or pardons its subject. A salvage and a read from the witnesses no longer guess.
 - [References](rules/references.md): A caller's own id is kept unique by sorted tables that are derived from the archive.
 - [Reports: the service stops a stolen key](rules/reports.md): Members sign reports that add up to a freeze, the shard refuses a thaw that leaves one unsettled, and a proposal may bring all its approvals.
 - [Revoked keys, and the clearance of an approval](rules/revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
 - [Rotation rules: joint approval, and a snapshot at open](rules/rotation-rules.md): A rotation needs the old members and the new, and a decision keeps the epoch in which it opened.
-- [A shard searches its old history for holds](rules/searching-the-old-history.md): At level 8 each shard reads its history from before level 7 once. It records a hold for each revocation that a quorum approved in vain (M96), and drops a guessed hold that a whole history refutes (M111). Where the history is gone, no design can tell.
+- [A shard searches its old history for holds](rules/searching-the-old-history.md): At level 8 each shard reads its history from before level 7 once. It records a hold for each revocation that a quorum approved in vain (M96), and drops a guessed hold that a whole history refutes (M111). A committee clears nothing until then, and where its history is gone it is held if its reporters may have been a quorum.
 - [The code for time, gaps and resuming is still longer than 0.7.0's](rules/shortening-time-and-resuming.md): Nineteen parts were switched off in turn, and none was covered by another.
 - [A rate for slow signatures, taken before they are checked](rules/slow-signatures.md): Among several credentials, each front checks about 3,000 slow signatures a second for each. That cut a bystander's p99 beside floods of votes on decisions by 27 to 54%. Floods of foundings needed more.
 - [An alarm that stands, and a revocation that says what is left](rules/standing-alarms.md): Alarms outlast cursors and redirects, and `key revoke` says what it left undone.
@@ -85,11 +85,14 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 ## Consensus and rollbacks
 
+- [Why a copy wins over an original that has only taken decisions](consensus/a-copy-that-wins.md): The rest of V31 leaves the same disks as a shard that is rolled back twice, which must need no operator. The spacing of a busy shard's hashes (M13) has a lower bound too.
 - [A founding names its generation](consensus/bound-foundings.md): Epoch 1 carries the id of its shard's generation as an entry of `revoked`, so no loss lets a thief found a committee again, and 0.9.0 still reads it.
 - [Our own Raft, or raft-rs](consensus/consensus-library.md): Our own Raft, for the sake of the restart protocol.
+- [Followers find the commit](consensus/followers-find-the-commit.md): Where a leader's nearest majority is in another region, voters tell each other what they have accepted, so three records of a commit exist after one round trip and not two.
 - [Requests sign a wide id of their generation](consensus/generation-ids.md)
 - [Waiting for a replica that has long been dead](consensus/long-dead.md): That election waits for every member that is not written off.
 - [Proving where two timelines part](consensus/proving-the-fork.md): From level 8 a shard's ledger gets the hashes of its outcomes, and a log of another timeline keeps just what those prove (M13, M104, V3).
+- [A read that crosses once](consensus/reads-that-cross-once.md): A design, which is not built: the voter that forwards a read counts as having answered its round, so a read from a second region takes one round trip and needs no lease.
 - [No answer rests on a generation's number alone](consensus/repeated-numbers.md)
 - [Restarting on a disk that may be old](consensus/restart-protocol.md): Every start is unsure, until a marker or a unanimous election.
 - [A machine that is restored with its memory](consensus/restored-memory.md): Numbered frames expose a machine that was put back with its memory.
@@ -97,6 +100,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [No stamps at level 7, unless the shard has lost data](consensus/stamps-at-level-7.md): The payers of 0.9.0 take a stamp for a revoked key, and then pay a key that left in a freeze. So a founding gets no stamp while a leader of 0.9.0 can still allow such a rotation.
 - [Storing that a record has passed](consensus/storing-the-passage.md): From level 8 an epoch is revealed only once most witnesses have stored that it is witnessed, so a copy of the fleet cannot replace it in silence (V31). That costs a lone rotation a second wave.
 - [Dropping the tail of a cut-off leader](consensus/tails.md): A second round of syncs lets a winner drop a cut-off leader's tail.
+- [The best abandoned log leads, wherever it is](consensus/the-best-last-resort.md): From level 8 a log that was given up stands for election even on a node that its shard has left, and no emptier log may lead while it exists (M13).
 - [Timelines and lives](consensus/timelines.md): Only a running, confirmed process says which of two ledgers is live, and the ledger says which of two logs is; terms and ballots rank neither (L6, C14, Y1).
 - [Why each caveat stays](consensus/twins.md): A caveat stays only if a promise demands the same answer in a twin schedule.
 
@@ -142,9 +146,13 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The drills, done from the manual alone](fleet/drills-from-the-manual.md): A model that wrote none of the code did each drill from the README and `docs/`. No answer was wrong and nothing was lost. Three messages misled it and the manual had three gaps, all now mended.
 - [Why a storm held writes for half a second](fleet/early-majorities.md): The writes waited at the gate, and the gate waited for relays that lingered level by level. A relay now reports as soon as most of its block has answered.
 - [A fleet with empty disks waits](fleet/empty-fleet.md): Any node that has lost its data is blank, and a first start needs a mark that lies on the data disk, so unmounted disks never pass for a new fleet (Y7).
+- [Excusing a long-dead witness](fleet/excusing-the-dead.md): A ledger record takes a dead node out of every later majority and leaves the roster alone, so a power cut no longer waits for it. Two holes in our first rules were found by random seeds and by a second reader, and none by the model.
 - [Noticing a dead or slow node](fleet/failure-detection.md): A node is judged by all its frames, and only while they are dense.
 - [A replica stays until its successor has the history](fleet/last-copy.md): A dead replica stays until its successor has the history.
+- [Leading zones keep a fleet that spans regions near its clients](fleet/leading-zones.md): The roster lists the zones that lead. Placement, succession, stand-ins, shedding and the witnesses' tree all follow from that one list, and a lost peer now counts as infinitely far.
+- [A distant link that loses packets moves to BBR](fleet/lossy-links.md): At 1% loss, CUBIC held each link between regions to ten packets in flight, and heartbeats waited behind entries. Moving such a connection to BBR cut the elections from 104 and 231 to under 10, which is what the same busy machine gives with no loss.
 - [3,000 nodes on many machines](fleet/many-machines.md): The peak takes 59 to 73 cores and no fault loses anything, but the goals for waits are missed.
+- [One command to recover](fleet/one-command-to-recover.md): `quorate fleet recover` turns the status into the next order or step. It chains the write-off, the rebuilds and the removal, but never gives up a machine on its own word.
 - [What 3,000 nodes on one machine still pay](fleet/one-machine.md): The boot's goals are met, once links give their buffers back. The pileup's is missed because of the one disk.
 - [One proof that nobody has more](fleet/one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
 - [Write-offs and revivals take turns](fleet/orders-take-turns.md): Nodes agree on each write-off and revival by adding intents to their set of detached orders. The survey that they already had is an atomic snapshot, so consensus needed no ballots and no new message (E33).
@@ -155,6 +163,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The relay: a hypercube, with waves out and questions in](fleet/relay.md): Waves and questions travel over a hypercube.
 - [Reviving a dead node](fleet/revival.md): A detached order gives a node's number to a new key. To the protocols that is a restart on an empty disk, so they did not change.
 - [Rolling upgrades](fleet/rolling-upgrades.md): A release speaks two levels, and keeps to the lower until the fleet committee orders the higher. The level then spreads with every frame, so no node stores what its data directory does not declare.
+- [Seals: witness first, and activate afterwards](fleet/seals.md): A busy shard goes on under the old epoch while the fleet stores a routine rotation, so bystanders wait only for a mark that needs no sync. With witnesses whose writes take 400 ms, opens waited 2.5 s and now wait about 0.1 s. A rotation pays one more round.
 - [Shards follow the load](fleet/shards-by-load.md): A new network gets one shard for each 1,000 decisions a second that it expects, so 3,000 nodes have 50 and not 600.
 - [A storm of rotations, as a group commit](fleet/storms.md): In a storm every wave goes by one node, which sends them down one tree every 24 ms.
 - [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
@@ -270,12 +279,14 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Backups of millions of files](storage/backups-of-many-files.md): Every backup failed past 62,600 files, because one request named them all. They are now named in pages, and a repeated backup reads back a share of the old one and not all of it. It still lists every file.
 - [What a backup must hold, and who gets it back](storage/backup-floor.md): What a backup must hold, and who gets a shard back.
 - [A shard as a closed machine](storage/closed-shard.md): A shard is a closed machine that borrows nothing from its node.
+- [Comparing an old entry when it is used](storage/comparing-old-entries.md): A replica applies an entry from before 0.9.0, or takes a vote's time from it, only once the other replicas have been asked and none has another. That needs no scan, no stored progress and no new message (B23).
 - [Costs that grew with age](storage/costs-that-grew-with-age.md): A page of history now has a budget of reads, the index is prefetched, and moves give back their room. A start is 4.6 times quicker, but still lists every file. A cold index and the bytes of a light load miss their goals.
 - [A segment that ended with its term](storage/end-of-a-term.md): How a lost segment that ended with its term is proved, and when a retention cannot explain a hole.
 - [A full disk frees itself](storage/full-disks.md): A node keeps enough room to record what frees its disk.
 - [Going back from an upgrade is a restore](storage/going-back.md): The way back is the old release's restore of its own backup, with the hold and the proofs of any restore, and never copies of the data directories (Y6).
+- [Hashing the opens](storage/hashing-the-opens.md): From level 8 a list believes its bookmark's date only as far as a hash proves that the reader had the same opens. That ends D2.
 - [Entries with no good copy](storage/holes.md): Entries and outcomes with no good copy.
-- [Labelling the segments of earlier releases](storage/labelling-old-segments.md): The scrubber has each segment without labels compacted with all its entries kept, which closes B13 with no peer and no stored progress. B23 was to be closed by the same pass, but needs another, which [the audit](auditing-old-entries.md) now is.
+- [Labelling the segments of earlier releases](storage/labelling-old-segments.md): The scrubber has each segment without labels compacted with all its entries kept, which closes B13 with no peer and no stored progress. B23 was to be closed by the same pass, but needs another, which the audit now is.
 - [The log](storage/log.md): Our own log, with one sync for all shards and one manifest.
 - [The archive is read by parts](storage/parts.md): The archive reads the same after a repair or a copy.
 - [A proof must have been possible](storage/proving.md): A restored fleet takes a later epoch only if it could have happened.
@@ -388,7 +399,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 ## Serving clients
 
 - [The front of a node, and its client](serving/api.md): Signatures are checked from a queue, where an overload can be seen and shed.
-- [A ceiling on opens, built and not yet taken](serving/a-ceiling-on-opens.md): It lets fewer decisions expire than the pacer and takes a calm peak as well, but it misses the aims, and clients' detours seem to be why.
+- [A ceiling on opens](serving/a-ceiling-on-opens.md): A node admits opens against the votes that they will bring. That worked only once no detour or handover brought a full node the votes of others.
 - [Charging bytes before they are decoded](serving/charging-bytes.md): A connection's buffers, lists and time are charged before decoding.
 - [Clients that hold a resource and do nothing](serving/dawdlers.md): Whoever has held a resource idle for longest gives way.
 - [The id of a server-sent event](serving/event-ids.md): Short ids that survive failures.
@@ -480,6 +491,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A client says that it understands holds](clients/old-payers.md): While a hold stands that no epoch shows, a node gives an approval's proof only to a client that sends `quorate-understands: holds`. It refuses nothing else (M32, M36).
 - [What old programs still cost](clients/old-programs.md): A node cannot tell a client of 0.3.0 from one of 0.7.0, so the fence that keeps the first from paying a thief stays.
 - [One answer for a held approval, and reports beside a vote](clients/one-answer-for-a-held-approval.md): The client core's `Held` gives the cause and the remedy on every surface, and reviews warn of reports of theft (V4, V6). The page no longer breaks a row inside an amount (V7).
+- [One signed read clears only the approvals that are handed over together](clients/one-read-for-a-batch.md): A feed that gives one approval at a time cannot pass one round trip for each without breaking promise S, so it stays near 1,300 a second. Rust can now ask for a batch, as Python and TypeScript could, and then clears over 10,000 a second. TypeScript's bulk opens cost 18% less CPU.
 - [One rule for paying after a thaw](clients/one-rule-for-a-thaw.md): The executor and the libraries keep their own queues, and ask one function whether a payment may start.
 - [One runner for every program of a user's](clients/one-runner-of-programs.md)
 - [One watch for every client](clients/one-watch.md)
@@ -510,6 +522,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A watch that outlives its cursor](clients/watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
 - [Webhooks ride on the pager](clients/webhooks.md): `watch --webhook` keeps bare events in the pager's state, reads their details at each try, and names each by its content.
 - [What a signer sees, and what a script is told](clients/what-a-signer-sees.md): True statements that misled a signer or a script, and what replaced them.
+- [When a keeper is killed](clients/when-a-keeper-is-killed.md): The executor is now a subreaper too, and ends what a killed keeper leaves. A payer's processes inherit a lock, so no executor starts beside one that survived both. A survivor that has also closed the lock's file is left (C7).
 - [Who could sign at a time](clients/who-could-sign.md): Why `--at` is an upper bound.
 
 ### Bugs
@@ -749,13 +762,17 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What a beat costs the loop](speed/loop-cost.md): What a beat costs the loop, and why that was not halved.
 - [Every run behind the figures](speed/measurements.md): Every run behind the published figures.
 - [A node's threads and connections](speed/node-threads.md): A node's threads, connections and memory, before it had fronts.
+- [Notices in their final bytes, receipts' checks, and fewer writes](speed/notices-receipts-and-writes.md): Six small changes take about 7 µs off a decision with signers, by races of their parts. Larger calls of the verifier, rustls's unbuffered interface and the allocator's options do not pay.
+- [One path for a vote](speed/one-path-for-a-vote.md): A lone request is now a batch of one, and a vote is decoded in place and judged in one pass. That saves an estimated 2 µs of a decision's 107. The budget's rows stay far above the model's.
 - [The optimised build](speed/optimised-build.md): The build that a profile guides, and the settings that gained nothing.
 - [Signing receipts together](speed/receipts.md): Signing a page's receipts in the verifier's lanes.
 - [Recovering in the gap between two faults](speed/recovery-between-faults.md): Level 8 was not worse than 0.9.0 under faults or in a storm: three runs a side had misled us. But both lost up to several percent of their decisions when faults came a second apart, because a leader paced a follower that its quorum waited for, and clients slept on after an outage. With both mended, the run approves 99.95%.
 - [Storms of rival proposals](speed/rival-storms.md): What makes a storm of rival proposals dear, and what was cut.
 - [The roofline, and how far the product is from it](speed/roofline.md): What a decision must cost, the product beside that, and stalls beside a starved or paused node.
 - [Three thousand nodes: what was tried, and what is still missed](speed/scale.md): What was tried on 3,000 nodes, and which aims are missed.
+- [Sealing as soon as the clocks are read](speed/sealing-on-the-clocks.md): A leader asks for its followers' clocks at the beat and seals when they are back, so a write waits half a beat where it waited one and a half, and a busy node can afford a beat of 8 ms.
 - [Sheaves, and what else was tried on the data path](speed/sheaves.md): Votes and small opens travel as one request for each shard. That takes 15% off the core, which does not show in whole nodes; the goal of 1.5 times is missed.
+- [Taking a storm's signatures off the loop](speed/signatures-off-the-loop.md): Spare threads decode and check an entry while it is committed, and the loop never waits for them. That halves the rotations' tail in a storm, and misses the goal. A proposal's vote is still logged whole, since seats, sheaves and a tally would save a twentieth of a loop and put the check back on it.
 - [Small costs of a request and an entry](speed/small-costs.md): Local changes gain 1% of the loop at most. The profile from which a redesign should start.
 - [What streams and certificates cost](speed/stream-cost.md): What streams and certificates cost, and what was cut.
 - [Three regressions from 0.7.0](speed/three-regressions.md): A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` did not repeat, and was probably the generator's.
@@ -773,6 +790,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A custody firm's jobs, from the manual alone](testing/a-custody-firm.md): A newcomer to the project explained the promises back, did a firm's four jobs, and tried to get wrong results from rules, passkeys, wallets and plans. The service gave none. The command line gave two, and both are mended.
 - [A custody firm's jobs again, after the manual was rewritten](testing/a-custody-firm-again.md): A second newcomer did all four jobs without reading any source. Three needed no mend. In the fourth, the guide's payment script silently left one of two approvals unpaid.
 - [Each test has a network of its own](testing/a-network-for-each-test.md): nextest starts every test in a new network namespace, so no test can take another's port.
+- [A newcomer does the tutorial and three incidents](testing/a-newcomer-and-three-incidents.md): The tutorial and all three incidents succeeded from the manual alone. The stumbles were things that the manual did not say, and the runbook was rewritten by symptom.
 - [Planted bugs live in the source, and share the tests' build](testing/bugs-planted-in-the-source.md): About a hundred bugs behind a macro replace 730 patches. They move with their code, need no build of their own, and are never shipped.
 - [Checking every answer at 700,000 requests a second](testing/checker.md): Each answer under load is held between two bounds, with no search.
 - [Checking references, holds and alarms from outside](testing/checking-references-from-outside.md): The outside check's rules for references, holds and alarms.
@@ -781,7 +799,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A check of five redesigns by a model that wrote none of them](testing/checking-the-redesigns-of-080.md): Real nodes and fresh seeds showed no wrong answer and no loss. They found one bad command, one slow answer, and two weakened tests.
 - [A check of vouching, ticks and the changed tests, by a model that wrote none of them](testing/checking-vouching-and-ticks.md): No wrong answer was found. Two judges had become too lenient, the independent check had two faults of its own, and its full run failed.
 - [CI that builds once, and runs its stages side by side](testing/ci-side-by-side.md): From 42 to 47 minutes to under twelve, with no test dropped.
-- [Copies, stops and keepers on real processes](testing/copies-stops-and-keepers-on-real-processes.md): A tester who wrote none of them tried the cures of V31, M13, T14 and C7, and the stoppers. No answer was wrong. One kind of child escaped the executor's kill, which is mended, and a time lock leaves T14 open.
+- [Copies, stops and keepers on real processes](testing/copies-stops-and-keepers-on-real-processes.md): A tester who wrote none of them tried the cures of V31, M13, T14 and C7, and the stoppers. No answer was wrong. One kind of child escaped the executor's kill, which is mended, and a time lock left T14 open, which is mended too.
 - [Holding later versions to what 0.1.0 stored](testing/fixtures.md): Data that each release wrote is kept, and must open whole.
 - [What fuzzing found](testing/fuzzing.md): What the fuzzers found.
 - [One committee from many lanes, and a client that notices silence](testing/generator.md): Many lanes of the load share one committee by reading its chain.
@@ -789,6 +807,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Recorded holds and the stores' changes against age, on real processes](testing/holds-and-aged-stores-on-real-processes.md): No payer of this release paid what promise S holds, nothing confirmed was lost, and no list was short. The fence for old payers missed the executor of 0.8.0, and one sentence of the promises claimed too much. Both are mended, and three lesser finds are open.
 - [Schedules aimed at pairs of mechanisms](testing/hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
 - [Hostile rounds: retention, locks, the feed, restores and references](testing/hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
+- [The known issues, by id](testing/known-issues-by-id.md): The manual lists open bugs by symptom and names no ids. This table leads from the id that a test or a journal entry uses to its row.
 - [Checking losses and safe defaults from outside](testing/losses-from-outside.md): Real fleets went through rollbacks, forks and restores beside wrong clocks, with every kind of reader. An export and both watches had a fault each.
 - [What is open on the way to 0.10.0](testing/open-finds.md): The suspected bugs, untried leads and missing checks that the known issues do not list.
 - [The seeds that failed, and why](testing/open-seeds.md): The cause of each rare seed that failed.
@@ -797,20 +816,25 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Results of the independent check](testing/results-of-the-independent-check.md): What `audit/run` checked on releases before 0.8.0, also under real power cuts.
 - [Trying to break the last fixes of 0.8.0](testing/reviewing-the-last-fixes-of-080.md): A model that wrote none of them read each fix, and attacked it. It found a hang in sound fleets before that landed, answers that crossed after a fork, and one wait that is now a known issue. The final code broke no rule.
 - [Model-checking rollbacks](testing/rollback-model.md): The rollback protocol has a model that was written apart from the code.
+- [Seals, found commits and excused nodes on real processes](testing/seals-and-excuses-on-real-processes.md): Nine runs of the bench and part of the independent check found no broken promise at `03d335b6`. It was a short trial with the existing checkers, and it aimed no fault at the moment of a seal.
 - [Random seeds judge losses against the true time](testing/seeds-against-true-time.md): No wrong clock or loss excuses a history or a reader, and three quick schedules meet what the ordinary seeds are too thin for.
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
 - [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
+- [Six cures of level 8, tried on real processes](testing/six-cures-on-real-processes.md): A model that wrote none of them tried the cures of M13, M104, T14, V10 and D2, and old executors beside rejections with reasons. It found no wrong answer and no loss. D2's own case, machines that resume with their memory, was not reached.
 - [Tests and documents that gave way](testing/tests-that-gave-way.md): Which weakened tests and promises of 0.8.0 are restored, and what a second reader said of the tests that changed since.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
 - [The floor, stamps and signed reads on real processes](testing/the-floor-stamps-and-signed-reads-on-real-processes.md): A model that wrote none of these tried to break them from the manual, with the command line, release 0.9.0 and a relay of its own. It found no loss and no wrong payment, and two smaller faults.
 - [A second reading of the last changes in 0.8.0](testing/the-last-changes-of-080.md): Five late changes were read against the code that they replaced. We found no wrong answer, one needless refusal and one stricter read.
 - [The last check of release 0.8.0, by a model that wrote none of its features](testing/the-last-check-of-080.md): The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
+- [The scripts that first showed each bug, run on level 8](testing/the-older-cases-on-0100.md): Of the 79 scripts that first showed the bugs of 0.8.0, 75 exit with 0 at level 8, and one more does once its open has a reference. One shows a known issue, one ran only without its trigger, and one did not run. Twelve scripts for the bugs of 0.9.0 also exit with 0. None showed a loss, a wrong answer or a regression.
+- [The shelf, tried on real processes](testing/the-shelf-on-real-processes.md): A model that wrote none of the shelf killed its nodes, rolled them back and spoiled its stores. No answer was wrong. The scrubber never mended a pack that was cut to no bytes, so a second fault could lose it. `bbb3babc` has the fix.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
-- [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried [the cure of M102](../fleet/bugs/m102-an-abandoned-removal-lasts.md#the-second-fix-the-operator-brings-the-kept-list) on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
+- [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried the cure of M102 on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
 - [Trying the token and the timelines](testing/trying-the-token-and-the-timelines.md): A model that wrote neither tried both cures on real processes. They held in their own cases, and two ways to undo a rotation are left beside them.
+- [Two hundred vaults, by an outsider](testing/two-hundred-vaults.md): A newcomer set up 200 vaults from the manual at the first try, and got no wrong payment. Seven faults were found and mended, of which the worst called a paid reference `unsigned`.
 - [What 0.8.0 admitted, and what became of it](testing/what-080-admitted.md): Each shortfall that this journal listed at release 0.8.0, with its fix, its test or its limit.
 - [What gave way on the way to 0.10.0](testing/what-gave-way-in-0100.md): A model that wrote none of the changes read every changed test, judge and promise. No test of a fault was loosened to hide a failure, but six known issues had been closed too early, and three tests and one check cover less.
-- [What is left of level 8's fixes](testing/what-is-left-of-level-8.md): Where the losses, the main job, payments, the walls of age and the planted bugs stand, the finds that no other list has, and what to do next.
+- [What is left for 0.10.0](testing/what-is-left-of-level-8.md): Where the main job, the losses, payments, the shelf and the tidying stand against their goals, and what to do next, in order.
 
 ### Bugs
 

@@ -1,6 +1,6 @@
 # Labelling the segments of earlier releases
 
-> The scrubber has each segment without labels compacted with all its entries kept, which closes B13 with no peer and no stored progress. B23 was to be closed by the same pass, but needs another, which [the audit](auditing-old-entries.md) now is.
+> The scrubber has each segment without labels compacted with all its entries kept, which closes B13 with no peer and no stored progress. B23 was to be closed by the same pass, but needs another, which the audit now is.
 
 ## The problem
 

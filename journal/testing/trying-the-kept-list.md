@@ -1,6 +1,6 @@
 # Trying the kept list of peers
 
-> A model that did not write it tried [the cure of M102](../fleet/bugs/m102-an-abandoned-removal-lasts.md#the-second-fix-the-operator-brings-the-kept-list) on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
+> A model that did not write it tried the cure of M102 on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
 
 Each schedule ran once, with a debug build from shortly before 0.10.0, on a busy machine.
 
