@@ -86,8 +86,8 @@ V27 and V29 have no script. Of V29, `go_package` and the manual's lines on `abst
 | An outsider redoes the 200 vaults, and tries each rule | Above |
 | The scripts of V19, V21, V22 and V26 exit with 0 | All five do |
 | A committee that uses none of this pays nothing at the peak | Not measured here. [It was before](../speed/what-the-fixes-of-level-8-cost.md#with-policies-stoppers-the-shelf-and-the-second-wave) |
-| The gate signs 200 transfers a second on SoftHSM | 396, in one run of `measure/gate.py` |
-| A key that is offered twice its rate gets 90% of it approved | 100.0%, in one run of `measure/slow_key.py`. Its first form said 102%, since it counted the last decisions, which have the key to themselves |
+| The gate signs 200 transfers a second on SoftHSM | 396, in one run of `measure/gate.py`. A release build [later gave](../speed/the-figures-of-0100.md) 428, 433 and 437 |
+| A key that is offered twice its rate gets 90% of it approved | 100.0%, in one run of `measure/slow_key.py`. Its first form said 102%, since it counted the last decisions, which have the key to themselves. A release build later gave 99.3, 99.7 and 99.7% |
 | The threat model says what the gate cannot do | It does, and nothing that was seen contradicts it |
 | The page's new jobs run in Chromium | Not run here |
 
