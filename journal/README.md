@@ -775,6 +775,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Taking a storm's signatures off the loop](speed/signatures-off-the-loop.md): Spare threads decode and check an entry while it is committed, and the loop never waits for them. That halves the rotations' tail in a storm, and misses the goal. A proposal's vote is still logged whole, since seats, sheaves and a tally would save a twentieth of a loop and put the check back on it.
 - [Small costs of a request and an entry](speed/small-costs.md): Local changes gain 1% of the loop at most. The profile from which a redesign should start.
 - [What streams and certificates cost](speed/stream-cost.md): What streams and certificates cost, and what was cut.
+- [The figures of 0.10.0](speed/the-figures-of-0100.md): Against 0.9.0, the peak gives 1.12 times the decisions per core where the goal was 1.4. Storms' rotations take a third as long and votes on 60 nodes about half, but calm rotations are slower, and a shelf stalled the peak.
 - [Three regressions from 0.7.0](speed/three-regressions.md): A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` did not repeat, and was probably the generator's.
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
 - [The signature verifier](speed/verifier.md): Our own Ed25519 verifier, with a table for each key.
