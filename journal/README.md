@@ -148,10 +148,12 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A fleet with empty disks waits](fleet/empty-fleet.md): Any node that has lost its data is blank, and a first start needs a mark that lies on the data disk, so unmounted disks never pass for a new fleet (Y7).
 - [Excusing a long-dead witness](fleet/excusing-the-dead.md): A ledger record takes a dead node out of every later majority and leaves the roster alone, so a power cut no longer waits for it. Two holes in our first rules were found by random seeds and by a second reader, and none by the model.
 - [Noticing a dead or slow node](fleet/failure-detection.md): A node is judged by all its frames, and only while they are dense.
+- [Five stalls that stay in 0.10.0](fleet/five-stalls-that-stay.md): K3, M94, M128, M86 and M63 were read again before the release. None has a cure that is both small and clearly safe, and this says what each would need.
 - [A replica stays until its successor has the history](fleet/last-copy.md): A dead replica stays until its successor has the history.
 - [Leading zones keep a fleet that spans regions near its clients](fleet/leading-zones.md): The roster lists the zones that lead. Placement, succession, stand-ins, shedding and the witnesses' tree all follow from that one list, and a lost peer now counts as infinitely far.
 - [A distant link that loses packets moves to BBR](fleet/lossy-links.md): At 1% loss, CUBIC held each link between regions to ten packets in flight, and heartbeats waited behind entries. Moving such a connection to BBR cut the elections from 104 and 231 to under 10, which is what the same busy machine gives with no loss.
 - [3,000 nodes on many machines](fleet/many-machines.md): The peak takes 59 to 73 cores and no fault loses anything, but the goals for waits are missed.
+- [Level 8 on many machines, in turn with 0.9.0](fleet/many-machines-again.md): With 3,000 nodes, level 8 first took a fifth more CPU than 0.9.0 and was no better in a storm. No answer was wrong, every goal for waits is missed, and the hosts' noise explains much of the tail.
 - [One command to recover](fleet/one-command-to-recover.md): `quorate fleet recover` turns the status into the next order or step. It chains the write-off, the rebuilds and the removal, but never gives up a machine on its own word.
 - [What 3,000 nodes on one machine still pay](fleet/one-machine.md): The boot's goals are met, once links give their buffers back. The pileup's is missed because of the one disk.
 - [One proof that nobody has more](fleet/one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
@@ -165,6 +167,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Rolling upgrades](fleet/rolling-upgrades.md): A release speaks two levels, and keeps to the lower until the fleet committee orders the higher. The level then spreads with every frame, so no node stores what its data directory does not declare.
 - [Seals: witness first, and activate afterwards](fleet/seals.md): A busy shard goes on under the old epoch while the fleet stores a routine rotation, so bystanders wait only for a mark that needs no sync. With witnesses whose writes take 400 ms, opens waited 2.5 s and now wait about 0.1 s. A rotation pays one more round.
 - [Shards follow the load](fleet/shards-by-load.md): A new network gets one shard for each 1,000 decisions a second that it expects, so 3,000 nodes have 50 and not 600.
+- [Slow turns, and a collector that says it is there](fleet/slow-turns.md): Expiries made every node of 3,000 sync ten times a second. Their ticks now share slow turns, which saves 8 to 15% of the peak's CPU and shortens no wait. A relay also acknowledges a wave on its way up, which did not cure the storm.
 - [A storm of rotations, as a group commit](fleet/storms.md): In a storm every wave goes by one node, which sends them down one tree every 24 ms.
 - [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
 - [The floor at level 7, and the offline migration](fleet/the-floor-at-level-7.md): Nodes run only at levels 7 and 8, and still read every earlier format. Older data is refused until `quorate cluster migrate` has shown what level 7 will hold and taken the operator's word for the disk. No new node can raise a fleet by accident.
@@ -200,6 +203,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A31: Shards can wait for a prepared node that was removed](fleet/bugs/a31-a-removed-prepared-node-is-still-awaited.md)
 - [A32: `fleet rebuild` denied or passed over shards that might be lost](fleet/bugs/a32-a-rebuild-passes-over-shards-in-doubt.md)
 - [A delivery that was cut short could not be finished](fleet/bugs/a-delivery-that-was-cut-short.md)
+- [A stray replica outlives a restart](fleet/bugs/a-stray-replica-outlives-a-restart.md): A replica that only a lost move had added was never dropped once its node had restarted, so that node stayed unready. An old sweep in its log passed for the new one.
 - [B3: A shard that had just moved was rebuilt while it ran](fleet/bugs/b3-rebuilt-while-it-runs.md)
 - [B17: a retired fleet key wrote off nodes](fleet/bugs/b17-retired-fleet-key.md)
 - [B24: a move ended though its new voters had lost the history](fleet/bugs/b24-move-ends-without-history.md)
@@ -296,7 +300,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Effects, an arena, and checkpoints without a pause](storage/shard-state.md): Entries hold effects, decisions live in an arena, and a checkpoint makes no pause.
 - [A node whose ledger does not load is down, and nothing is cut because others lack it](storage/silence.md): A node whose ledger does not load is down, and nothing is cut because others lack it.
 - [Freezing what is stored](storage/stored-layouts.md): Stored layouts are frozen apart from the types in memory.
-- [The shelf](storage/the-shelf.md): Old log entries can move to two object stores, while outcomes, references and the list of packs stay on the nodes. A lookup asks only a cache, so no store can hold up anything but an old certificate. A node kept an eighth of its bytes. The CPU that it costs at the peak is not yet measured.
+- [One module knows the formats, and the state machine asks for rules by name](storage/the-legacy-module.md): 112 tests of a format in 42 files became 55 named rules in one table, and state is filed by its meaning. No stored or sent byte changed.
+- [The shelf](storage/the-shelf.md): Old log entries can move to two object stores, while outcomes, references and the list of packs stay on the nodes. A lookup asks only a cache, so no store can hold up anything but an old certificate. A node kept an eighth of its bytes. Its cost at the peak has an entry of its own.
 
 ### Bugs
 
@@ -400,6 +405,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 - [The front of a node, and its client](serving/api.md): Signatures are checked from a queue, where an overload can be seen and shed.
 - [A ceiling on opens](serving/a-ceiling-on-opens.md): A node admits opens against the votes that they will bring. That worked only once no detour or handover brought a full node the votes of others.
+- [A stall is no overload](serving/a-stall-is-no-overload.md): The ceiling on opens took a stall or a crowded machine for an overload, and on such a machine an overload never ended. A node now learns how long it waits when calm, and is as patient as that calls for.
 - [Charging bytes before they are decoded](serving/charging-bytes.md): A connection's buffers, lists and time are charged before decoding.
 - [Clients that hold a resource and do nothing](serving/dawdlers.md): Whoever has held a resource idle for longest gives way.
 - [The id of a server-sent event](serving/event-ids.md): Short ids that survive failures.
@@ -476,6 +482,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 - [The auditor's report: many committees, the time of each vote, and a spreadsheet](clients/auditors-report.md): The time of a vote is read from the log entry that holds its signature, and the certificate's receipt covers it. The CSV is made only from verified proofs.
 - [A keeper for each program](clients/a-keeper-for-each-program.md): Each program runs below a subreaper, so no child can hide from its daemon. A stand-in parent keeps `kill $PPID` working. The marks in the environment and in `ulimit -x` are deleted (C7).
+- [A record of each try](clients/a-record-of-each-try.md): The executor took a free lock to mean that nothing of the last try ran. Now each try has a file, which only a process that has seen it end deletes. One that is left stops the next executor until the try is shown to be over, or an operator says so (C7).
 - [Behind a load balancer or a proxy](clients/behind-a-balancer.md)
 - [What a client stores, and what a file can prove](clients/bookmarks.md): A bookmark names its network, shard and scope, and has a checksum.
 - [One core for every client](clients/client-core.md)
@@ -522,7 +529,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A watch that outlives its cursor](clients/watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
 - [Webhooks ride on the pager](clients/webhooks.md): `watch --webhook` keeps bare events in the pager's state, reads their details at each try, and names each by its content.
 - [What a signer sees, and what a script is told](clients/what-a-signer-sees.md): True statements that misled a signer or a script, and what replaced them.
-- [When a keeper is killed](clients/when-a-keeper-is-killed.md): The executor is now a subreaper too, and ends what a killed keeper leaves. A payer's processes inherit a lock, so no executor starts beside one that survived both. A survivor that has also closed the lock's file is left (C7).
+- [When a keeper is killed](clients/when-a-keeper-is-killed.md): The executor is now a subreaper too, and ends what a killed keeper leaves. A payer's processes inherit a lock, so no executor starts beside one that survived both. A survivor that has also closed the lock's file was left (C7).
 - [Who could sign at a time](clients/who-could-sign.md): Why `--at` is an upper bound.
 
 ### Bugs
@@ -724,6 +731,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [V7: Three reviews misled](clients/bugs/v7-three-reviews-misled.md)
 - [V10: A veto from a new home waited for a chain](clients/bugs/v10-a-veto-waited-for-a-chain.md)
 - [A webhook ignored 410, 429 and Retry-After (V22)](clients/bugs/v22-a-webhook-ignored-retry-after.md): A watch now leaves its receiver alone when that asks for it. No rest is longer than an hour, or than a minute while an alarm is owed.
+- [V23: a signer's single run fetched everything at once](clients/bugs/v23-a-single-run-fetched-everything-at-once.md): `signer --once` timed out behind its own downloads on a slow link. It now fetches no more at once than its link has lately carried.
 - [W1: a takeover executed with no page, under a leader that lacked the history](clients/bugs/w1-no-alarm-without-the-history.md)
 - [W2: a stranger's invitations kept a takeover's alarm from a watch by key](clients/bugs/w2-invitations-delay-an-alarm.md)
 - [W3: a stranger's invitations made the pager drop a real recovery's alarm](clients/bugs/w3-the-pager-drops-an-invitation.md)
@@ -775,12 +783,16 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Taking a storm's signatures off the loop](speed/signatures-off-the-loop.md): Spare threads decode and check an entry while it is committed, and the loop never waits for them. That halves the rotations' tail in a storm, and misses the goal. A proposal's vote is still logged whole, since seats, sheaves and a tally would save a twentieth of a loop and put the check back on it.
 - [Small costs of a request and an entry](speed/small-costs.md): Local changes gain 1% of the loop at most. The profile from which a redesign should start.
 - [What streams and certificates cost](speed/stream-cost.md): What streams and certificates cost, and what was cut.
-- [The figures of 0.10.0](speed/the-figures-of-0100.md): Against 0.9.0, the peak gives 1.12 times the decisions per core where the goal was 1.4. Storms' rotations take a third as long and votes on 60 nodes about half, but calm rotations are slower, and a shelf stalled the peak.
+- [The figures of 0.10.0](speed/the-figures-of-0100.md): Against 0.9.0, the peak gives 1.16 times the decisions per core where the goal was 1.4. Storms and regions are quicker, but calm rotations are slower, and 3,000 nodes on one machine are much slower.
+- [The shelf at the peak](speed/the-shelf-at-the-peak.md): Opens stalled because outcomes left memory by a timer, before the index had them. They now stay until it has them, and an open's p99 with a shelf is 66 ms, not 17 s. The shelf's own threads take 4% of the CPU, which is near their limit. The whole cost is 9 to 12%, and a vote's p99 is 20 ms longer, so both goals are still missed.
 - [Three regressions from 0.7.0](speed/three-regressions.md): A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` did not repeat, and was probably the generator's.
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
 - [The signature verifier](speed/verifier.md): Our own Ed25519 verifier, with a table for each key.
+- [What a calm rotation waits for](speed/what-a-calm-rotation-waits-for.md): Of the 12 ms that level 8 added to a rotation in the simulator, 5 were a wait for the next beat, which is gone. The rest is a second synced wave and the activation's commit. On larger fleets, a token bucket that was sized for one wave cost 3 ms more.
+- [What holds a storm back](speed/what-holds-a-storm-back.md): The leader's window capped a storm's votes just below their rate once commits took 30 ms, whatever the CPU. That is mended, though few real runs show it. Four attempts to cut the loop's work gained too little to show. The loops are still full, so the goal of 250 ms is missed.
 - [What the fixes of 0.9.0 cost together](speed/what-the-fixes-of-090-cost.md): At the peak, a decision costs up to 7% more CPU than in 0.8.0, and a write waits about 4 ms longer.
 - [What the fixes of level 8 cost](speed/what-the-fixes-of-level-8-cost.md): Level 8 has no measurable cost at the peak, with or without signers. It did worse than 0.9.0 in a storm of rival proposals, and under faults two of its three runs approved less than 99% of their decisions. No run broke a promise. Later runs showed that neither difference was a regression.
+- [Where the time goes](speed/where-the-time-goes.md): With 3,000 nodes at the peak, a write takes five times what the hardware needs and the nodes use 31 times the CPU. Nearly two thirds of that CPU is witnessing, the machines mostly wait, and the last ones are those whose hosts withheld their cores.
 - [Signers and an executor at the peak](speed/whole-job.md): What the whole job costs beyond the votes, and how one executor came to keep up.
 - [What witnessing costs](speed/witness-cost.md): The price of witnessing a rotation before it is reported.
 
@@ -792,6 +804,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A custody firm's jobs again, after the manual was rewritten](testing/a-custody-firm-again.md): A second newcomer did all four jobs without reading any source. Three needed no mend. In the fourth, the guide's payment script silently left one of two approvals unpaid.
 - [Each test has a network of its own](testing/a-network-for-each-test.md): nextest starts every test in a new network namespace, so no test can take another's port.
 - [A newcomer does the tutorial and three incidents](testing/a-newcomer-and-three-incidents.md): The tutorial and all three incidents succeeded from the manual alone. The stumbles were things that the manual did not say, and the runbook was rewritten by symptom.
+- [A newcomer follows a vote and a rotation through the code](testing/a-walk-through-the-code.md): The map named crates but no file or function, so both paths had to be found by listing files. It now gives both, and 77 comments on them were rewritten or added.
 - [Planted bugs live in the source, and share the tests' build](testing/bugs-planted-in-the-source.md): About a hundred bugs behind a macro replace 730 patches. They move with their code, need no build of their own, and are never shipped.
 - [Checking every answer at 700,000 requests a second](testing/checker.md): Each answer under load is held between two bounds, with no search.
 - [Checking references, holds and alarms from outside](testing/checking-references-from-outside.md): The outside check's rules for references, holds and alarms.
@@ -810,7 +823,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Hostile rounds: retention, locks, the feed, restores and references](testing/hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
 - [The known issues, by id](testing/known-issues-by-id.md): The manual lists open bugs by symptom and names no ids. This table leads from the id that a test or a journal entry uses to its row.
 - [Checking losses and safe defaults from outside](testing/losses-from-outside.md): Real fleets went through rollbacks, forks and restores beside wrong clocks, with every kind of reader. An export and both watches had a fault each.
-- [What is open on the way to 0.10.0](testing/open-finds.md): The suspected bugs, untried leads and missing checks that the known issues do not list.
+- [What is open in 0.10.0](testing/open-finds.md): The suspected bugs, untried leads and missing checks that the known issues do not list.
 - [The seeds that failed, and why](testing/open-seeds.md): The cause of each rare seed that failed.
 - [All planted bugs of 0.8.0, from one build](testing/planted-bugs-in-full.md)
 - [Requests at their limits](testing/requests-at-their-limits.md): Small nodes under every request at its limits.
@@ -819,6 +832,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Model-checking rollbacks](testing/rollback-model.md): The rollback protocol has a model that was written apart from the code.
 - [Seals, found commits and excused nodes on real processes](testing/seals-and-excuses-on-real-processes.md): Nine runs of the bench and part of the independent check found no broken promise at `03d335b6`. It was a short trial with the existing checkers, and it aimed no fault at the moment of a seal.
 - [Random seeds judge losses against the true time](testing/seeds-against-true-time.md): No wrong clock or loss excuses a history or a reader, and three quick schedules meet what the ordinary seeds are too thin for.
+- [Seeds with traps](testing/seeds-with-traps.md): Seeds from 2,000,000,000 on plant a foreign entry, send a thief's vote, unpack an old copy over a disk, and crash a node just after it has deleted a roll. Each of seven planted bugs now fails 6 to 16 of 120 seeds.
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
 - [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
 - [Six cures of level 8, tried on real processes](testing/six-cures-on-real-processes.md): A model that wrote none of them tried the cures of M13, M104, T14, V10 and D2, and old executors beside rejections with reasons. It found no wrong answer and no loss. D2's own case, machines that resume with their memory, was not reached.
@@ -827,15 +841,18 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The floor, stamps and signed reads on real processes](testing/the-floor-stamps-and-signed-reads-on-real-processes.md): A model that wrote none of these tried to break them from the manual, with the command line, release 0.9.0 and a relay of its own. It found no loss and no wrong payment, and two smaller faults.
 - [A second reading of the last changes in 0.8.0](testing/the-last-changes-of-080.md): Five late changes were read against the code that they replaced. We found no wrong answer, one needless refusal and one stricter read.
 - [The last check of release 0.8.0, by a model that wrote none of its features](testing/the-last-check-of-080.md): The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
-- [The scripts that first showed each bug, run on level 8](testing/the-older-cases-on-0100.md): Of the 79 scripts that first showed the bugs of 0.8.0, 75 exit with 0 at level 8, and one more does once its open has a reference. One shows a known issue, one ran only without its trigger, and one did not run. Twelve scripts for the bugs of 0.9.0 also exit with 0. None showed a loss, a wrong answer or a regression.
+- [The last check of release 0.10.0, by a model that wrote none of it](testing/the-last-check-of-0100.md): In 5.4 million calls under 277 faults, the release candidate gave no wrong answer. No run of it was clean, since six waits ran out on a very busy machine. Earlier the check found a node that never became ready, which is mended.
+- [The last cures of level 8, tried on real processes](testing/the-last-cures-on-real-processes.md): A model that wrote none of them tried the cures of C7, E33, M96, B13, B23, D2 and V27, and ran the older scripts that were left. It broke C7 in two ways, which are now mended, and saw one silent run of an executor that it cannot explain. The others held, but B23's last case was not reached.
+- [The scripts that first showed each bug, run on level 8](testing/the-older-cases-on-0100.md): On the release candidate, 76 of the 77 scripts that ran for the bugs of 0.8.0 exit with 0, and the other shows a known issue. So do 16 of 17 for the bugs of 0.9.0, and the other does once it takes the check's mended damage. None showed a loss, a wrong answer or a regression.
 - [The shelf, tried on real processes](testing/the-shelf-on-real-processes.md): A model that wrote none of the shelf killed its nodes, rolled them back and spoiled its stores. No answer was wrong. The scrubber never mended a pack that was cut to no bytes, so a second fault could lose it. `bbb3babc` has the fix.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
 - [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried the cure of M102 on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
 - [Trying the token and the timelines](testing/trying-the-token-and-the-timelines.md): A model that wrote neither tried both cures on real processes. They held in their own cases, and two ways to undo a rotation are left beside them.
 - [Two hundred vaults, by an outsider](testing/two-hundred-vaults.md): A newcomer set up 200 vaults from the manual at the first try, and got no wrong payment. Seven faults were found and mended, of which the worst called a paid reference `unsigned`.
 - [What 0.8.0 admitted, and what became of it](testing/what-080-admitted.md): Each shortfall that this journal listed at release 0.8.0, with its fix, its test or its limit.
+- [What releases 0.2.0 to 0.9.0 changed, and what their fixes cost](testing/what-each-release-changed.md): The full lists of fixes, additions and gains of each release up to 0.9.0, with the figures and the costs that the changelog used to give.
 - [What gave way on the way to 0.10.0](testing/what-gave-way-in-0100.md): A model that wrote none of the changes read every changed test, judge and promise. No test of a fault was loosened to hide a failure, but six known issues had been closed too early, and three tests and one check cover less.
-- [What is left for 0.10.0](testing/what-is-left-of-level-8.md): Where the main job, the losses, payments, the shelf and the tidying stand against their goals, and what to do next, in order.
+- [What is left after 0.10.0](testing/what-is-left-of-level-8.md): Where the main job, the losses, payments, the shelf and the tidying stand against their goals, and what to do next, in order.
 
 ### Bugs
 

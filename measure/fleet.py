@@ -5,14 +5,18 @@ On your own machine, write a kit, and copy it and this repository to every machi
     python measure/fleet.py found KIT --binary target/release/quorate --nodes 3000 \\
         --servers a b c d e --generators f g
 
-Then run each of these on all machines at once. T is a Unix time about a minute ahead, and every
-machine gets the same. A machine's role follows from its `--host`.
+Then run each of these on all machines at once. A machine's role follows from its `--host`.
 
     HERE="KIT --host a --data DIR --out DIR"
-    python measure/fleet.py start $HERE        # also after a power cut
+    python measure/fleet.py probe $HERE idle     # the bare machines' round trips and syncs
+    python measure/fleet.py start $HERE boot
     python measure/fleet.py seat $HERE --workloads peak storm
-    python measure/fleet.py play $HERE calm --workload peak --at T --seconds 60
+    python measure/fleet.py play $HERE calm --workload peak --seconds 60
     python measure/fleet.py check $HERE calm
+    python measure/fleet.py wipe $HERE           # before another kit, or the same one afresh
+
+The machines wait for each other before they probe, start, play or wipe. To start or play on only
+some, give those one Unix time as `--at`.
 
 A storm changes its committees for good. To play it again on new ones, seat and play `storm-b`.
 
@@ -20,6 +24,7 @@ Cut the power or the network during a `play` by whatever means the machines offe
 none. At the end, gather every `--out` under one directory:
 
     python measure/fleet.py report DIR
+    python measure/phases.py DIR/*/calm          # where the time went
 """
 
 import argparse
@@ -36,15 +41,20 @@ import tempfile
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any
 
-from machines import REPORT_PORT, WORKLOADS, added, call, cpu_seconds, sleep_until
+import meter
+from machines import REPORT_PORT, WORKLOADS, added, call, sleep_until
 
 ZONES = 5
 WARMUP_S = 10
 FROZEN_S = 10
+BOOT_LIMIT_S = 90
+MEETING_PORT = 7997
+MEETING_LIMIT_S = 150
 CONNECT_BEFORE_S = (4, 9)
 # More than the machines' clocks differ by, so that no read is ahead of the freeze.
 SKEW_S = 0.1
@@ -69,6 +79,7 @@ def found(args: argparse.Namespace) -> None:
         lines += [f"nodes = {each + (at < more)}"]
     (args.kit / "fleet.toml").write_text("\n".join(lines))
     (args.kit / "generators").write_text("\n".join(args.generators))
+    (args.kit / "servers").write_text("\n".join(args.servers))
     with tempfile.TemporaryDirectory() as net:
         print(run(args.binary.resolve(), "cluster", "found", args.kit / "fleet.toml", "--out", net))
         for name in ("cluster.toml", "ca.pem", "client.token"):
@@ -85,43 +96,116 @@ class Machine:
         self.cluster_file = args.kit / "cluster.toml"
         nodes = tomllib.loads(self.cluster_file.read_text())["nodes"]
         self.addresses: dict[int, str] = {it["id"]: it["address"] for it in nodes}
+        self.servers = (args.kit / "servers").read_text().split()
+        self.generators = (args.kit / "generators").read_text().split()
+        args.data.mkdir(parents=True, exist_ok=True)
+
+    def meet(self) -> None:
+        """Without `--at`, the first generator names the time once every machine has called."""
+        args = self.args
+        if args.at is not None:
+            return
+        if args.host != self.generators[0]:
+            with call(self.generators[0], MEETING_PORT, MEETING_LIMIT_S) as first:
+                args.at = int(first.makefile().readline())
+            return
+        others = len(self.servers) + len(self.generators) - 1
+        with socket.create_server(("", MEETING_PORT), backlog=others) as inbox:
+            inbox.settimeout(MEETING_LIMIT_S)
+            callers = [inbox.accept()[0] for _ in range(others)]
+        args.at = int(time.time()) + args.lead
+        for caller in callers:
+            with caller:
+                caller.sendall(f"{args.at}\n".encode())
+
+    def span(self) -> tuple[float, float]:
+        """The part of a run that is measured."""
+        args = self.args
+        return args.at + min(WARMUP_S, args.seconds // 2), args.at + args.seconds
 
     def frozen(self) -> set[int]:
         """The largest minority, drawn alike on every machine."""
         ids = sorted(self.addresses)
         return set(random.Random(self.args.at).sample(ids, (len(ids) - 1) // 2))
 
-    def save(self, kind: str, text: str) -> None:
-        folder = self.args.out / self.args.name
+    def result(self, kind: str) -> Path:
+        folder: Path = self.args.out / self.args.name
         folder.mkdir(parents=True, exist_ok=True)
-        (folder / f"{self.args.host}.{kind}").write_text(text)
+        return folder / f"{self.args.host}.{kind}"
 
-    def start(self) -> None: ...
+    def save(self, kind: str, text: str) -> None:
+        self.result(kind).write_text(text)
+
+    def probe(self) -> None:
+        self.meet()
+
+    def start(self) -> None:
+        self.meet()
+
+    def wipe(self) -> None:
+        self.meet()
+
     def seat(self) -> None: ...
     def check(self) -> None: ...
 
 
 class Server(Machine):
+    @property
+    def home(self) -> Path:
+        return Path(self.args.data, "machine")
+
+    def statuses(self) -> list[dict[str, Any]]:
+        status = run(self.binary, "cluster", "status", "--json", "--dir", self.home)
+        return list(json.loads(status)["nodes"])
+
+    def probing(self, since: float, until: float) -> AbstractContextManager[meter.Record]:
+        peer = self.servers[self.servers.index(self.args.host) - 1]
+        return meter.probing(self.args.host, peer, self.args.data, since, until)
+
+    def probe(self) -> None:
+        self.meet()
+        until = self.args.at + self.args.seconds
+        with self.probing(self.args.at, until) as probes:
+            ticks = meter.tick(1, lambda: time.time() >= until)
+        meter.write(self.result("server"), {"ticks": ticks, "probes": probes})
+
     def start(self) -> None:
-        home = self.args.data / "machine"
-        if not home.exists():
+        if not self.home.exists():
             with tempfile.TemporaryDirectory() as machines:
                 run("tar", "xzf", self.args.kit / "machines.tgz", "-C", machines)
-                shutil.copytree(Path(machines) / self.args.host, home)
-            run("sync", "--file-system", home)
-        run(self.binary, "cluster", "start", "--dir", home)
+                shutil.copytree(Path(machines) / self.args.host, self.home)
+            run("sync", "--file-system", self.home)
+        self.meet()
+        sleep_until(self.args.at)
+        before = time.time(), meter.of_machine(), meter.of_programs()
+        run(self.binary, "cluster", "start", "--dir", self.home)
+        record = meter.Meter(self.args.kit, self.statuses()).boot(*before, BOOT_LIMIT_S)
+        meter.write(self.result("server"), record)
+
+    def wipe(self) -> None:
+        self.meet()
+        for it in self.statuses():
+            if it["pid"]:
+                os.kill(it["pid"], signal.SIGKILL)
+        while any(it["pid"] for it in self.statuses()):
+            time.sleep(0.1)
+        shutil.rmtree(self.home)
 
     def play(self) -> None:
-        status = run(
-            self.binary, "cluster", "status", "--json", "--dir", self.args.data / "machine"
-        )
-        pids = {it["id"]: it["pid"] for it in json.loads(status)["nodes"]}
+        statuses = self.statuses()
+        pids = {it["id"]: it["pid"] for it in statuses}
+        self.meet()
         if not all(pids.values()):
             sys.exit(f"nodes {[id for id, pid in pids.items() if not pid]} do not run")
         if self.args.freeze is not None:
-            self.freeze([pids[id] for id in self.frozen() & pids.keys()])
-        else:
-            self.meter(list(pids.values()))
+            return self.freeze([pids[id] for id in self.frozen() & pids.keys()])
+        since, until = self.span()
+        with self.probing(since, until) as probes:
+            sleep_until(since - 0.5)
+            record = meter.Meter(self.args.kit, statuses).load(until)
+        meter.write(self.result("server"), record | {"probes": probes, "began": self.args.at})
+        if ended := [it["id"] for it in self.statuses() if not it["pid"]]:
+            sys.exit(f"nodes {ended} ended during the run")
 
     def freeze(self, pids: list[int]) -> None:
         sleep_until(self.args.at + self.args.freeze)
@@ -134,25 +218,17 @@ class Server(Machine):
                 os.kill(pid, signal.SIGCONT)
         self.save("frozen", str(len(pids)))
 
-    def meter(self, pids: list[int]) -> None:
-        sleep_until(self.args.at + min(WARMUP_S, self.args.seconds / 2))
-        began, before = time.time(), cpu_seconds(pids)
-        sleep_until(self.args.at + self.args.seconds)
-        after, span = cpu_seconds(pids), time.time() - began
-        cores = {name: (it - before[name]) / span for name, it in after.items()}
-        self.save("cpu", json.dumps({"cores": cores, "nodes": len(pids)}))
-
 
 class Generator(Machine):
-    def __init__(self, args: argparse.Namespace, generators: list[str]) -> None:
-        super().__init__(args)
-        self.generators, self.part = generators, generators.index(args.host)
-        args.data.mkdir(parents=True, exist_ok=True)
+    @property
+    def part(self) -> int:
+        return int(self.generators.index(self.args.host))
 
     def bench(self, workload: str, *flags: object) -> list[str]:
         command = [self.binary, "bench", file_of(workload), "--prefix", workload]
         command += ["--cluster", self.cluster_file]
-        return list(map(str, [*command, "--json", "--patience", 180, *flags]))
+        command += ["--seed", self.args.seed] if self.args.seed else []
+        return list(map(str, [*command, "--json", "--patience", self.args.patience, *flags]))
 
     def seat(self) -> None:
         """Founds the committees, which takes too long to leave to a run with a fixed start."""
@@ -161,21 +237,25 @@ class Generator(Machine):
         status = ["fleet", "status", "--cluster", self.cluster_file, "--healthy", "--wait", "5min"]
         run(self.binary, *status)
         for workload in self.args.workloads:
-            run(*self.bench(workload, "--duration", 1, "--scale", 0.001, "--threads", 2))
+            flags = ["--duration", 1, "--scale", 0.001, "--threads", 2]
+            run(*self.bench(workload, *flags))
 
     def history(self, part: int) -> Path:
         return Path(self.args.data, f"{self.args.name}-{part}.history")
 
     def play(self) -> None:
+        self.meet()
         args = self.args
         flags = ["--start-at", args.at, "--duration", args.seconds, "--scale", args.scale]
         flags += ["--part", f"{self.part}/{len(self.generators)}"]
         flags += ["--threads", args.threads, "--history", self.history(self.part)]
         with ThreadPoolExecutor() as beside:
+            ticks = beside.submit(meter.tick, 1, lambda: time.time() >= self.span()[1])
             reads = beside.submit(self.read_epochs) if args.freeze is not None else None
             bench = self.bench(args.workload, *flags)
             done = subprocess.run(bench, stdout=subprocess.PIPE, text=True, check=False)
             self.save("part", done.stdout)
+            meter.write(self.result("generator"), {"ticks": ticks.result()})
             if reads:
                 self.save("epochs", json.dumps(reads.result()))
         sys.exit(done.returncode)
@@ -244,16 +324,14 @@ class Generator(Machine):
 
 def report(args: argparse.Namespace) -> None:
     for name in sorted({it.parent.name for it in args.results.rglob("*.part")}):
-        kinds = ("part", "cpu", "frozen", "epochs", "verdict")
+        kinds = ("part", "server", "frozen", "epochs", "verdict")
         files = {kind: sorted(args.results.rglob(f"{name}/*.{kind}")) for kind in kinds}
         print(f"\n{name}")
         report_waits(args.binary.resolve(), [it for it in files["part"] if it.stat().st_size])
-        if servers := [json.loads(it.read_text()) for it in files["cpu"]]:
-            cores = sorted(added([it["cores"] for it in servers]).items(), key=lambda it: -it[1])
-            nodes, most = (
-                sum(it["nodes"] for it in servers),
-                max(it["cores"]["all"] for it in servers),
-            )
+        if servers := [meter.read(it)["whole"] for it in files["server"]]:
+            each = [cores_of(it) for it in servers]
+            cores = sorted(added(each).items(), key=lambda it: -it[1])
+            nodes, most = sum(len(it["nodes"]) for it in servers), max(it["all"] for it in each)
             threads = ", ".join(f"{thread} {used:.1f}" for thread, used in cores[:6])
             print(f"  cores of {nodes} nodes: {threads}; the busiest machine's {most:.1f}")
         if reads := [read for it in files["epochs"] for read in json.loads(it.read_text())]:
@@ -266,6 +344,13 @@ def report(args: argparse.Namespace) -> None:
                 f" the last was asked for after {max(it['asked_s'] for it in reads):.1f} s"
             )
         print("  together:", *[it.read_text().strip() for it in files["verdict"]] or ["UNCHECKED"])
+
+
+def cores_of(whole: meter.Record) -> dict[str, float]:
+    """By the name of the thread. The sum is under `all`, with the threads that have ended."""
+    used = added(list(whole["nodes"].values())) | {"ran.all": whole["programs"]["quorate"]}
+    ran = {name[4:]: us for name, us in used.items() if name.startswith("ran.")}
+    return {name: us / 1e6 / whole["s"] for name, us in ran.items()}
 
 
 def report_waits(binary: Path, parts: list[Path]) -> None:
@@ -308,12 +393,23 @@ def arguments() -> argparse.Namespace:
     here.add_argument("--host", required=True, help="this machine")
     here.add_argument("--data", type=Path, required=True, help="for the nodes, or the histories")
     here.add_argument("--out", type=Path, required=True, help="for the results")
-    steps.add_parser("start", parents=[here])
+    here.add_argument("--seed", type=int, help="replaces the workload's, to seat and to play")
+    here.add_argument("--patience", type=int, default=120, help="of the bench, in seconds")
+    timed = argparse.ArgumentParser(add_help=False, parents=[here])
+    timed.add_argument("name", help="of the folder for its results")
+    timed.add_argument("--at", type=int, help="[default: once all machines are waiting]")
+    lead = "seconds from when all are waiting until the start"
+    step = steps.add_parser("probe", parents=[timed])
+    step.add_argument("--lead", type=int, default=2, help=lead)
+    step.add_argument("--seconds", type=int, default=10)
+    steps.add_parser("start", parents=[timed]).add_argument(
+        "--lead", type=int, default=2, help=lead
+    )
+    steps.add_parser("wipe", parents=[here]).set_defaults(at=None, lead=0)
     steps.add_parser("seat", parents=[here]).add_argument("--workloads", nargs="+", default=[])
-    step = steps.add_parser("play", parents=[here])
-    step.add_argument("name")
+    step = steps.add_parser("play", parents=[timed])
+    step.add_argument("--lead", type=int, default=15, help=lead)
     step.add_argument("--workload", default="peak")
-    step.add_argument("--at", type=int, required=True)
     step.add_argument("--seconds", type=int, default=40)
     step.add_argument("--scale", type=float, default=1)
     step.add_argument("--threads", type=int, default=2, help="lanes of each generator")
@@ -329,10 +425,10 @@ def main() -> None:
     args = arguments()
     if args.step in ("found", "report"):
         return found(args) if args.step == "found" else report(args)
-    if args.step == "play" and args.at < time.time():
+    if args.step == "play" and args.at is not None and args.at < time.time():
         sys.exit("--at has passed")
     generators = (args.kit / "generators").read_text().split()
-    getattr(Generator(args, generators) if args.host in generators else Server(args), args.step)()
+    getattr(Generator(args) if args.host in generators else Server(args), args.step)()
 
 
 if __name__ == "__main__":

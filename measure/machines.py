@@ -13,6 +13,9 @@ profiled, and a table of where a decision's CPU goes follows the runs:
 
     python measure/machines.py ... --budget  bin/units bin/floor OLD NEW
 
+Builds of different releases each need a network of their own level. `--net 'nets/{build}'` gives
+each the one that is named after its file.
+
 Each run starts on empty disks, and takes `--seconds` and 24 more. Runs share a seed until one comes
 again. The first server prints the figures. Waits are the worst generator's.
 """
@@ -61,6 +64,9 @@ class Run:
         workload = Path(name) if name.endswith(".toml") else WORKLOADS / f"{name}.toml"
         environment = dict(word.split("=", 1) for word in settings)
         return Run(text, environment, str(Path(binary).resolve()), workload, rest)
+
+    def net(self, args: argparse.Namespace) -> Path:
+        return Path(args.net.replace("{build}", Path(self.binary).name))
 
 
 def sleep_until(moment: float) -> None:
@@ -121,7 +127,7 @@ def play(args: argparse.Namespace, run: Run, start: int, seed: int) -> Report:
             sleep_until(start - FOUND_S)
             command = [args.generator or run.binary, "bench", str(run.workload), "--json"]
             command += ["--part", f"{number}/{len(args.generators)}", "--start-at", str(start)]
-            command += ["--cluster", f"{args.net}/cluster.toml", "--seed", str(seed)]
+            command += ["--cluster", str(run.net(args) / "cluster.toml"), "--seed", str(seed)]
             command += ["--duration", str(args.seconds), *run.flags]
             command += [] if "--threads" in run.flags else ["--threads", "4"]
             return {key: it for key, it in last_line(command, deadline).items() if key != "raw"}
@@ -130,7 +136,7 @@ def play(args: argparse.Namespace, run: Run, start: int, seed: int) -> Report:
 def serve(args: argparse.Namespace, run: Run, start: int, deadline: int) -> Report:
     directory = Path(args.data) / "machine"
     shutil.rmtree(directory, ignore_errors=True)
-    shutil.copytree(Path(args.net) / "machines" / args.host, directory)
+    shutil.copytree(run.net(args) / "machines" / args.host, directory)
     cluster = [run.binary, "cluster"]
     subprocess.run(
         [*cluster, "start", "--dir", directory],
@@ -275,10 +281,10 @@ def main() -> None:
         print(f"\n{budget.table(columns)}")
 
 
-def call(host: str) -> socket.socket:
-    for _ in range(300):
+def call(host: str, port: int = REPORT_PORT, limit_s: int = 60) -> socket.socket:
+    for _ in range(5 * limit_s):
         try:
-            return socket.create_connection((host, REPORT_PORT))
+            return socket.create_connection((host, port))
         except ConnectionRefusedError:
             time.sleep(0.2)
     raise SystemExit(f"{host} does not run this")

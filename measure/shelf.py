@@ -2,7 +2,8 @@
 
 python measure/shelf.py target/release/quorate workloads/peak.toml --runs 3
 
-The stores are two directories beside the nodes, unless --stores names a file with their tables.
+The stores are two directories beside the nodes, or in --stores-in, unless --stores names a file
+with their tables. Beside the nodes, they compete with the log for its disk.
 Each run prints one line of JSON. It exits with an error if the bench finds a wrong answer.
 """
 
@@ -15,13 +16,14 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
 from local_cluster import LocalCluster
 
-DIRECTORIES = "".join(f"[stores.{it}]\nkind = 'directory'\npath = '{it}'\n" for it in "ab")
 NODES = 5
+LANES = ("disk-log", "disk-background", "disk-screen", "disk-lookup", "shelf")
 
 
 class Fleet(LocalCluster):
@@ -44,14 +46,20 @@ class Fleet(LocalCluster):
 
     def total(self, metric: str) -> float:
         pages = (urllib.request.urlopen(f"http://{it}/metrics").read() for it in self.addresses)
-        return sum(float(re.findall(rf"(?m)^{metric} (\S+)", it.decode())[0]) for it in pages)
+        line = rf"(?m)^{re.escape(metric)} (\S+)"
+        return sum(float(found) for it in pages for found in re.findall(line, it.decode()))
+
+    def busy_seconds(self, lane: str) -> float:
+        return round(self.total(f'quorate_wait_seconds_sum{{stage="{lane}"}}'), 1)
+
+    def disk_mb(self, way: str) -> int:
+        counts = (Path(f"/proc/{pid}/io").read_text() for pid in self.pids)
+        return sum(int(re.findall(rf"(?m)^{way}_bytes: (\d+)", it)[0]) for it in counts) // 10**6
 
     def log_of(self, node: int) -> Path:
         return self.file.parent / "nodes" / str(node) / "data" / "log"
 
     def add_shelf(self, stores: str, window: str) -> None:
-        for name in "ab":
-            (self.directory / name).mkdir()
         (self.directory / "shelf.toml").write_text(f"key_file = 'shelf.key'\n{stores}")
         self.run("fleet", "shelf", "new-key", "--out", "shelf.key")
         for path in self.file.parent.glob("nodes/*/node.toml"):
@@ -86,17 +94,49 @@ class Fleet(LocalCluster):
                 time.sleep(0.05)
 
 
-def measure(fleet: Fleet, args: argparse.Namespace, has_shelf: bool) -> dict[str, Any]:
+class Profile:
+    """The nodes' CPU by thread, also of threads that end meanwhile."""
+
+    RATE = 199
+
+    def __init__(self, fleet: Fleet) -> None:
+        self.file, pids = fleet.directory / "profile", ",".join(map(str, fleet.pids))
+        record = ["perf", "record", "--quiet", "--no-buildid", "-F", str(self.RATE), "-p", pids]
+        # It gives up if a thread ends while it attaches.
+        for _ in range(10):
+            self.perf = subprocess.Popen([*record, "-o", self.file])
+            time.sleep(1)
+            if self.perf.poll() is None:
+                return
+        raise SystemExit("perf does not attach")
+
+    def finish(self) -> dict[str, float]:
+        self.perf.terminate()
+        self.perf.wait()
+        threads = subprocess.check_output(["perf", "script", "-i", self.file, "-F", "comm"])
+        samples = Counter(threads.decode().split()).most_common()
+        return {thread: round(count / self.RATE, 1) for thread, count in samples}
+
+
+def directories_in(parent: Path) -> str:
+    for name in "ab":
+        (parent / name).mkdir()
+    return "".join(f"[stores.{it}]\nkind = 'directory'\npath = '{parent / it}'\n" for it in "ab")
+
+
+def measure(fleet: Fleet, args: argparse.Namespace, stores: str | None) -> dict[str, Any]:
     fleet.up(NODES, None)
-    if has_shelf:
-        fleet.add_shelf(args.stores.read_text() if args.stores else DIRECTORIES, args.window)
+    if stores:
+        fleet.add_shelf(stores, args.window)
     fleet.restart()
     fleet.run("key", "generate", "a.key")
     old = [fleet.decide(number) for number in range(5)]
     load = ("--scale", args.scale, "--duration", args.duration, "--references", "--json")
+    profile = Profile(fleet) if args.profile else None
     cpu_before = fleet.cpu_seconds()
     output = fleet.run("bench", args.workload.resolve(), "--cluster", fleet.file, *load)
     report = json.loads(output.splitlines()[-1])
+    cpu_under_load = fleet.cpu_seconds() - cpu_before
     time.sleep(args.settle)
     # That includes the packs which were still to be made when the load ended.
     cpu_seconds = fleet.cpu_seconds() - cpu_before
@@ -105,10 +145,14 @@ def measure(fleet: Fleet, args: argparse.Namespace, has_shelf: bool) -> dict[str
     for file in files:
         sizes[file.suffix] += file.stat().st_size if file.exists() else 0
     return {
-        "shelf": has_shelf,
-        "decisions": sum(report["decisions"].values()),
+        "shelf": bool(stores),
+        "decisions": report["decisions"],
         "cpu_seconds": round(cpu_seconds, 1),
-        "p99_ms": report["p99_ms"],
+        "of_which_under_load": round(cpu_under_load, 1),
+        "by_thread": profile and profile.finish(),
+        "p99_ms": {kind: round(ms) for kind, ms in report["p99_ms"].items() if ms},
+        "busy_seconds": {lane: fleet.busy_seconds(lane) for lane in LANES},
+        "disk_mb": {way: fleet.disk_mb(way) for way in ("read", "write")},
         "node_mb": {kind: round(size / 1e6, 1) for kind, size in sorted(sizes.items())},
         "store_mb": round(fleet.total("quorate_shelf_bytes") / 1e6, 1),
         "certificate_ms": [fleet.certificate_ms(it) for it in old],
@@ -127,12 +171,19 @@ def main() -> None:
     parser.add_argument("--settle", type=int, default=100, help="seconds of rest after the load")
     parser.add_argument("--window", default="30s")
     parser.add_argument("--stores", type=Path)
-    args = parser.parse_args()
-    for has_shelf in [False, True] * args.runs:
-        with tempfile.TemporaryDirectory(dir=os.environ.get("TMPDIR", "/var/tmp")) as directory:
+    parser.add_argument("--stores-in", help="such as /dev/shm, which stands for another machine")
+    parser.add_argument("--only-shelf", action="store_true", help="leave out the runs without")
+    parser.add_argument("--profile", action="store_true", help="sort the CPU by thread, with perf")
+    args, scratch = parser.parse_args(), os.environ.get("TMPDIR", "/var/tmp")
+    for has_shelf in ([True] if args.only_shelf else [False, True]) * args.runs:
+        with (
+            tempfile.TemporaryDirectory(dir=scratch) as directory,
+            tempfile.TemporaryDirectory(dir=args.stores_in or scratch) as parent,
+        ):
             fleet = Fleet(str(args.binary.resolve()), Path(directory))
+            stores = args.stores.read_text() if args.stores else directories_in(Path(parent))
             try:
-                print(json.dumps(measure(fleet, args, has_shelf)), flush=True)
+                print(json.dumps(measure(fleet, args, stores if has_shelf else None)), flush=True)
             finally:
                 fleet.down()
 

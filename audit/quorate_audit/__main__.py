@@ -30,6 +30,10 @@ def main() -> int:
     parser.add_argument(
         "--only", nargs="+", choices=names, metavar="FAULT", help=f"some of: {', '.join(names)}"
     )
+    shapes = [shape.name for shape in PLANS]
+    parser.add_argument(
+        "--shapes", nargs="+", choices=shapes, metavar="SHAPE", help=f"some of: {', '.join(shapes)}"
+    )
     parser.add_argument(
         "--cluster",
         type=Path,
@@ -57,9 +61,8 @@ def main() -> int:
         except (KeyboardInterrupt, asyncio.CancelledError):
             shutil.rmtree(out)
             return 130
-    held = _judge(
-        out, options.jobs, partial=bool(options.only or options.cluster or options.recheck)
-    )
+    partial = options.only or options.shapes or options.cluster or options.recheck
+    held = _judge(out, options.jobs, bool(partial))
     if held and not (options.keep or options.recheck):
         shutil.rmtree(out)
     return 0 if held else 1
@@ -93,7 +96,8 @@ async def _run_trials(options: argparse.Namespace, names: list[str], out: Path) 
             )
         for seed in [] if options.cluster else range(options.seed, options.seed + options.rounds):
             for shape, plan in PLANS.items():
-                if chosen := [fault for fault in plan if fault.__name__ in names]:
+                chosen = [fault for fault in plan if fault.__name__ in names]
+                if chosen and shape.name in (options.shapes or [shape.name]):
                     trials.create_task(run(shape, chosen, seed))
     if crashed:
         sys.exit(f"The check itself failed on {', '.join(crashed)}. The records are in {out}")

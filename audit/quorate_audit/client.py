@@ -133,21 +133,26 @@ class Client:
     async def settle(self, request: Request) -> Call:
         """Sends the same bytes to one node after another until it is done or refused.
 
-        A slow attempt is not abandoned, so duplicates race with each other and arrive late.
+        A slow attempt is not abandoned, so duplicates race with each other and arrive late. Its
+        answer still counts, or a client that has fallen behind would never catch up.
         """
         if request.kind in WRITES and self._rng.random() < self.late_copy_share:
             self.spawn(self._send_late(request))
-        while True:
+        attempts: list[asyncio.Task[Call]] = []
+
+        def answer() -> Call | None:
+            calls = (each.result() for each in reversed(attempts) if each.done())
+            return next(filter(_is_answered, calls), None)
+
+        while not (call := answer()):
             await self.may_send.wait()
             node = self.pick_node()
-            attempt = self.spawn(self.attempt(request, node))
-            await asyncio.wait([attempt], timeout=HEDGE_AFTER_S)
-            if attempt.done() and _is_answered(attempt.result()):
-                return attempt.result()
-            self._troubled.add(node)
-            await asyncio.sleep(RETRY_PAUSE_S)
-            if attempt.done() and _is_answered(attempt.result()):
-                return attempt.result()
+            attempts.append(self.spawn(self.attempt(request, node)))
+            await asyncio.wait(attempts[-1:], timeout=HEDGE_AFTER_S)
+            if not answer():
+                self._troubled.add(node)
+                await asyncio.sleep(RETRY_PAUSE_S)
+        return call
 
     async def stamped(self, genesis: Json) -> Json:
         """The same first epoch, for the generation that its shard is in."""

@@ -1,13 +1,16 @@
 """Faults of time: wrong clocks, and a retention, which no clock may hasten."""
 
 import asyncio
+from signal import SIGCONT, SIGSTOP
 
 from .client import Request
 from .record import Retention, Upset, now
+from .signing import LONG_LIFE_MS
 from .stage import Stage
 
 YEAR_S = 365 * 86_400
 RETENTION_S = 10
+SPLIT_S = 120
 
 
 async def wrong_minority_clocks(stage: Stage) -> None:
@@ -36,6 +39,28 @@ async def wrong_majority_clocks(stage: Stage) -> None:
         stage.cluster.set_clocks(victims, 0)
         await stage.hold()
         await stage.recovery()
+
+
+async def split_a_bare_majority(stage: Stage) -> None:
+    """Kill two nodes and set a third's clock ahead, so that writes wait for clocks beside reads."""
+    committees = stage.load.committees
+    opening = asyncio.gather(*(each.open_one(LONG_LIFE_MS) for each in committees))
+    decisions = await stage.expect("items open", opening)
+    leader, *dead = await stage.leader_and(2)
+    running = stage.others(dead)
+    stage.cluster.set_clocks([fast := stage.rng.choice(running)], SPLIT_S)
+    await stage.cluster.kill(dead)
+    await stage.hold()
+    await stage.reads(running)
+    ending = (each.end(it, "reject") for each, it in zip(committees, decisions, strict=True))
+    await stage.expect("rejections go on", asyncio.gather(*ending))
+    await stage.cluster.start(dead)
+    await stage.whole()
+    stage.cluster.signal([leader], SIGSTOP)
+    await stage.progress()
+    stage.cluster.signal([leader], SIGCONT)
+    stage.cluster.set_clocks([fast], 0)
+    await stage.hold()
 
 
 async def shorten_retention(stage: Stage) -> None:

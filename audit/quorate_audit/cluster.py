@@ -49,6 +49,10 @@ class Shape:
     """Whether the load includes opens with references."""
     rules: bool = False
     """Whether most epochs of the load have named rules."""
+    stoppers: bool = False
+    """Whether most epochs of the load have stoppers and a policy."""
+    shelf: bool = False
+    """Whether nodes know of two stores, so that a shelf can be ordered."""
 
 
 class CommandFailed(Exception):
@@ -89,8 +93,9 @@ class Cluster:
         if shape.tenants:
             credentials += _FOR_TENANTS
             self.name_credentials({"nobody": {}})
+        shelf = await self._prepare_shelf() if shape.shelf else []
         for source, node in self._nodes().items():
-            lines = ["", f'heal_after = "{shape.heal_after_s}s"', *credentials, "[dial]"]
+            lines = ["", f'heal_after = "{shape.heal_after_s}s"', *credentials, *shelf, "[dial]"]
             for target, peer in self._nodes().items():
                 if target != source and shape.proxies:
                     lines += [f'{target} = "{await network.link(source, target, peer["peer"])}"']
@@ -124,15 +129,42 @@ class Cluster:
         except CommandFailed as failure:
             return failure.exit_code, failure.said
 
-    async def bench(self, workload: Path) -> None:
-        await self.quorate("bench", workload, "--cluster", self.file)
+    async def bench(self, workload: Path, *options: object) -> None:
+        await self.quorate("bench", workload, *options, "--cluster", self.file)
+
+    def zones(self) -> dict[str, list[int]]:
+        zones: dict[str, list[int]] = {}
+        for id_, node in self._nodes().items():
+            zones.setdefault(node["zone"], []).append(id_)
+        return zones
 
     def in_zone_of(self, node: int) -> list[int]:
-        zone = self._nodes()[node]["zone"]
-        return [id_ for id_, other in self._nodes().items() if other["zone"] == zone]
+        return self.zones()[self._nodes()[node]["zone"]]
+
+    def confine(self, cores: set[int]) -> None:
+        """Lets the running nodes use only these."""
+        for thread in self._threads():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cores)
+
+    @property
+    def shelf_file(self) -> Path:
+        return self._directory / "shelf.toml"
+
+    @property
+    def stores(self) -> list[Path]:
+        return [self.beside("east"), self.beside("west")]
 
     def has_checkpoints(self) -> bool:
         return all(any(self._data(node).rglob("*.checkpoint")) for node in self.urls)
+
+    def waited_for_cores_s(self) -> float:
+        """The sum over all threads of the running nodes."""
+        waited_ns = 0
+        for thread in self._threads():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                waited_ns += int((thread / "schedstat").read_text().split()[1])
+        return waited_ns / 1e9
 
     async def refresh(self) -> None:
         status = await self.quorate("cluster", "status", "--dir", self._directory, "--json")
@@ -240,10 +272,17 @@ class Cluster:
             await asyncio.to_thread(shutil.copytree, self._data(node), self._snapshot(node))
         self.signal(self.urls, signal.SIGCONT)
 
+    def keep_peers_files(self) -> None:
+        """Adds them to the snapshots. Without them, a copy from before a start counts as empty."""
+        for node in self.urls:
+            shutil.copy(self._peers_file(node), self._peers_file(node).with_suffix(".kept"))
+
     async def roll_back(self, nodes: Nodes) -> None:
         await self.wipe(nodes)
         for node in nodes:
             self._snapshot(node).rename(self._data(node))
+            with suppress(FileNotFoundError):
+                self._peers_file(node).with_suffix(".kept").rename(self._peers_file(node))
 
     def damage(self, node: int, rng: Random) -> None:
         damage(self._data(node), rng)
@@ -259,11 +298,18 @@ class Cluster:
     def _nodes(self) -> dict[int, Json]:
         return {node["id"]: node for node in self._status["nodes"] if node["id"] not in self._gone}
 
+    def _threads(self) -> list[Path]:
+        pids = (node["pid"] for node in self._nodes().values() if node["up"])
+        return [thread for pid in pids for thread in Path(f"/proc/{pid}/task").glob("*")]
+
     def _data(self, node: int) -> Path:
         return Path(self._nodes()[node]["data_dir"])
 
     def _snapshot(self, node: int) -> Path:
         return self._data(node).with_name("snapshot")
+
+    def _peers_file(self, node: int) -> Path:
+        return self._data(node).with_name("node.peers.json")
 
     def _clock(self, node: int) -> Path:
         return self._data(node).with_name("clock")
@@ -280,6 +326,16 @@ class Cluster:
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         }
+
+    async def _prepare_shelf(self) -> list[str]:
+        """Returns the lines for each `node.toml`."""
+        await self.quorate("fleet", "shelf", "new-key", "--out", self._directory / "shelf.key")
+        lines = ['key_file = "shelf.key"']
+        for store in self.stores:
+            store.mkdir()
+            lines += [f"[stores.{store.name}]", 'kind = "directory"', f'path = "{store}"']
+        self.shelf_file.write_text("\n".join(lines))
+        return [f'shelf_file = "{self.shelf_file}"']
 
     def _require_credentials(self) -> list[str]:
         """Returns the lines for each `node.toml`."""

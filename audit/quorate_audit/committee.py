@@ -9,6 +9,7 @@ from random import Random
 
 from . import configs, jury, proofs, wire
 from .client import Client, Request
+from .cluster import Shape
 from .record import Call, now
 from .signing import LONG_LIFE_MS, Keyring
 from .wire import Json
@@ -19,6 +20,7 @@ DECISIONS_IN_FLIGHT = 12
 WAIT_MS = 500
 RECOVERY_SHARE = 0.4
 VETOED_SHARE = 0.4
+STOP_SHARE = 0.15
 
 
 @dataclass
@@ -41,20 +43,23 @@ class Pending:
 
 class Committee:
     def __init__(
-        self, network: str, name: str, client: Client, rng: Random, guarded: bool, ruled: bool
+        self, network: str, name: str, client: Client, rng: Random, guarded: bool, shape: Shape
     ) -> None:
-        """If `guarded`, most of its epochs have safeguards, and if `ruled`, named rules."""
+        """If `guarded`, most of its epochs have safeguards."""
         self.name = name
-        self._guarded = guarded
-        self._ruled = ruled
+        self.is_guarded = guarded
+        self.has_stoppers = shape.stoppers
+        self._ruled = shape.rules
         self._client = client
         self._rng = rng
         self._keys = Keyring(rng)
         self.live = configs.genesis(network, name, self._keys, rng)
         if guarded:
             self.live = configs.guarded(self.live, self._keys, rng, [])
-        if ruled:
+        if shape.rules:
             self.live = configs.ruled(self.live, rng)
+        if shape.stoppers:
+            self.live = configs.with_stoppers(self.live, rng)
         self._first = self.live
         self._founding: Request | None = None
         self._generation: Json = {"generation": 0}
@@ -105,11 +110,15 @@ class Committee:
             await asyncio.sleep(self._rng.uniform(0.1, 0.9))
 
     async def set_frozen(self, frozen: bool) -> None:
-        """Rotates until it is so. The caller holds `rotating`."""
+        """Rotates until it is so, and a thaw has left no hold. The caller holds `rotating`."""
         usual, self.freeze_share = self.freeze_share, float(frozen)
-        while self.live["config"]["frozen"] != frozen:
+        while self.live["config"]["frozen"] != frozen or (not frozen and await self._is_held()):
             await self._rotate()
         self.freeze_share = usual
+
+    async def _is_held(self) -> bool:
+        read = await self._client.settle(Request("epoch", self.name))
+        return read.done and bool(read.reply.get("revocation"))
 
     async def keep_deciding(self) -> None:
         while True:
@@ -141,11 +150,13 @@ class Committee:
         # New rules could take a member's vote, which a freeze forbids.
         if self._ruled and not (frozen or parent["config"]["frozen"]):
             proposed = configs.ruled(proposed, self._rng)
+        if self.has_stoppers:
+            proposed = configs.with_stoppers(proposed, self._rng, parent["config"].get("policy"))
         if self._client.is_restored:
             proposed = configs.after_restore(parent, proposed)
         self._suspects.update(wire.revoked(proposed))
         proposers = wire.voters(parent)
-        if self._guarded:
+        if self.is_guarded:
             proposed = configs.guarded(
                 proposed, self._keys, self._rng, wire.named_guardians(parent)
             )
@@ -177,6 +188,9 @@ class Committee:
         members = self._rng.sample(list(wire.weights(self.live)), self._rng.randint(1, 2))
         return list({*members, *self._removed[-1:], *self._keys.next_keys(6)[1::2]})
 
+    def accepted(self, opened: Request, view: Json) -> Pending:
+        return Pending(opened, self._epochs[view["epoch_hash"]])
+
     async def open_one(self, life_ms: int) -> Pending:
         """Opens a decision on which nobody votes until `end`."""
         while True:
@@ -195,9 +209,11 @@ class Committee:
 
     async def end(self, pending: Pending, choice: str) -> None:
         """Everybody who can votes `choice`, until the item ends."""
-        author = wire.author(pending.request.content["body"])
+        enders = [wire.author(pending.request.content["body"])]
+        if pending.subject == "decision":
+            enders += sorted(wire.stoppers(pending.judge))
         voters = self._rng.sample(pending.voters, len(pending.voters))
-        for voter in [author] if choice == "withdraw" else voters:
+        for voter in [self._rng.choice(enders)] if choice == "withdraw" else voters:
             item = pending.request.item
             call = await self._vote(pending.judge, pending.subject, item, voter, choice)
             if not call.done or call.reply["outcome"] != "open":
@@ -329,6 +345,8 @@ class Committee:
                 await self._vote(
                     judge, "decision", request.item, rng.choice([opener, voter]), "withdraw"
                 )
+            if self.has_stoppers and rng.random() < STOP_SHARE and not self.only_votes:
+                self._client.spawn(self._try_to_stop(pending))
             call = await self._vote_once_or_twice(judge, request.item, voter)
             if call.is_deferred:
                 continue
@@ -336,6 +354,12 @@ class Committee:
                 self.decided_since = max(self.decided_since, started)
             if not call.done or call.reply["outcome"] != "open":
                 break
+
+    async def _try_to_stop(self, pending: Pending) -> None:
+        """Races a vote, as a stopper of the captured epoch or of the live one."""
+        if stoppers := sorted(wire.stoppers(pending.judge) | wire.stoppers(self.live)):
+            stop = self.sign_vote(pending, self._rng.choice(stoppers), "withdraw")
+            await self._client.settle(stop)
 
     async def _vote_once_or_twice(self, judge: Json, item: str, voter: str) -> Call:
         """Now and then a voter approves and rejects at the same time, through two nodes."""

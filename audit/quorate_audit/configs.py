@@ -109,6 +109,16 @@ def ruled(epoch: Json, rng: Random) -> Json:
     return epoch | {"config": epoch["config"] | ({"threshold": 0, "rules": rules} if rules else {})}
 
 
+def with_stoppers(epoch: Json, rng: Random, policy: str | None = None) -> Json:
+    """Mostly names stoppers, and keeps this `policy` or draws another."""
+    names = [member["name"] for member in epoch["config"]["members"]]
+    fields = {
+        "stoppers": rng.sample(names, rng.choice([0, 1, 2, 2])),
+        "policy": rng.choice([policy, policy, rng.randbytes(32).hex()]),
+    }
+    return epoch | {"config": epoch["config"] | {name: it for name, it in fields.items() if it}}
+
+
 def frozen(parent: Json) -> Json:
     """The one change that never waits."""
     return _child(parent, parent["config"] | {"frozen": True})
@@ -144,6 +154,11 @@ def settled(parent: Json, revoked: list[str], pardoned: list[str]) -> Json:
 def without(parent: Json, key: str) -> Json:
     members = [member for member in parent["config"]["members"] if member["key"] != key]
     return _child(parent, parent["config"] | {"members": members})
+
+
+def revoking(parent: Json, key: str) -> Json:
+    config = without(parent, key)["config"]
+    return _child(parent, config | {"revoked": [key]})
 
 
 def _child(parent: Json, config: Json) -> Json:

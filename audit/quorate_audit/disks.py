@@ -31,7 +31,7 @@ async def power_cut_with_lost_and_absent(stage: Stage) -> None:
     start = now()
     await cluster.start(stage.nodes)
     await stage.hold()
-    named, status = await _named_by_status(stage, absent)
+    named, status = await named_by_status(stage, absent)
     await stage.hold()
     stage.recorder.add(Outage(start, now(), absent, named, status))
     await stage.expect("the write-off is accepted", cluster.order("write-off", *absent))
@@ -40,7 +40,7 @@ async def power_cut_with_lost_and_absent(stage: Stage) -> None:
     await stage.expect("the dead nodes are removed", cluster.order("remove", *absent))
 
 
-async def _named_by_status(stage: Stage, absent: Nodes) -> tuple[list[int], str]:
+async def named_by_status(stage: Stage, absent: Nodes) -> tuple[list[int], str]:
     """Asks until the status advises writing off just those, or the time is up."""
     named, status = list[int](), ""
     with suppress(TimeoutError):

@@ -277,7 +277,7 @@ async def kill_all_but_one_shard(stage: Stage) -> None:
     await stage.cluster.start(victims)
 
 
-async def _accept_loss(stage: Stage, wiped: Collection[int]) -> None:
+async def accept_loss(stage: Stage, wiped: Collection[int]) -> None:
     """Lets their shard wait for these disks for a while, and then says that they are gone."""
     await stage.hold()
     await stage.cluster.kill(wiped)
@@ -295,7 +295,7 @@ async def wipe_shard(stage: Stage) -> None:
         await stage.cluster.kill(victims)
         await stage.cluster.wipe(victims)
         await stage.cluster.start(victims)
-        await _accept_loss(stage, cell)
+        await accept_loss(stage, cell)
 
 
 async def wipe_shard_majority(stage: Stage) -> None:
@@ -310,7 +310,7 @@ async def wipe_shard_majority(stage: Stage) -> None:
         await stage.cluster.wipe(victims)
         await stage.heal()
         await stage.cluster.start(victims)
-        await _accept_loss(stage, victims)
+        await accept_loss(stage, victims)
         await stage.whole()
 
 
@@ -323,7 +323,7 @@ async def power_cut_with_lost_shard(stage: Stage) -> None:
         await stage.cluster.kill(stage.nodes)
         await stage.cluster.wipe(cell)
         await stage.cluster.start(stage.nodes)
-        await _accept_loss(stage, cell)
+        await accept_loss(stage, cell)
 
 
 async def destroy_shard(stage: Stage) -> None:

@@ -15,6 +15,7 @@ from .references import Payer
 PAGE = 1000
 WATCH_WAIT_MS = 400
 WATCHERS_PER_COMMITTEE = 2
+FOREIGN_CURSOR_SHARE = 0.05
 INBOX_PAGES = 3
 READS_PER_S = 100
 READS_IN_FLIGHT_PER_NODE = 60
@@ -98,7 +99,8 @@ class Load:
     async def _read_chain(self, name: str) -> None:
         first = 1
         while True:
-            call = await self._client.settle(Request("chain", name, "", {"from": first}))
+            page = {"from": first, "times": True}
+            call = await self._client.settle(Request("chain", name, "", page))
             if not call.done or (first := first + len(call.reply["links"])) > call.reply["live"]:
                 return
 
@@ -109,6 +111,10 @@ class Load:
             while call.done:
                 after = call.reply["cursor"] | {"wait_ms": WATCH_WAIT_MS}
                 await asyncio.sleep(self._rng.uniform(0, 0.3))
+                if after.get("hash") and self._rng.random() < FOREIGN_CURSOR_SHARE:
+                    # As a cursor would be, if the shard had since had other events up to there.
+                    foreign = after | {"hash": self._rng.randrange(1, 1 << 32)}
+                    await self._client.settle(Request("events", name, "", foreign))
                 call = await self._client.settle(Request("events", name, "", after))
             await asyncio.sleep(0.1)
 

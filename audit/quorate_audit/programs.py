@@ -138,6 +138,9 @@ async def freeze_before_the_executor(stage: Stage) -> None:
     """Freeze committees that have a backlog, and approve more while the executor runs."""
     committees, state = stage.load.committees[:4], "frozen.json"
     async with stage.load.without_rotations(but=stage.load.committees[4:]):
+        # A vetoed revocation would hold a committee for as long as it cannot rotate.
+        settling = (each.set_frozen(False) for each in committees)
+        await stage.expect("no committee is held", asyncio.gather(*settling))
         await stage.expect("the executor catches up", execute(stage, state))
         opening = (each.open_one(LONG_LIFE_MS) for each in committees * 2)
         opened = await stage.expect("decisions open", asyncio.gather(*opening))

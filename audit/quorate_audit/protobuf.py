@@ -118,7 +118,8 @@ def _response(response: Message) -> Json:
     if verdict != "reply":
         answer = {"error": verdict, "code": case, "details": answer}
     elif case == "committee":
-        answer = wire.read_of_epoch(answer["epoch"]) | wire.generation_in(answer)
+        hold = {"revocation": answer["revocation"]} if "revocation" in answer else {}
+        answer = wire.read_of_epoch(answer["epoch"]) | wire.generation_in(answer) | hold
     elif case == "held_certificate":
         answer = answer["certificate"] | {"clearance": answer["clearance"]}
     elif case == "events":

@@ -42,6 +42,10 @@ class Network:
         """Holds each chunk on every link for a random time up to this."""
         await self._ask({"slow": most_s})
 
+    async def lengthen(self, directions: list[Direction], delay_s: float) -> None:
+        """Replaces the set of directions in which each chunk takes this long."""
+        await self._ask({"far": directions, "delay_s": delay_s})
+
     async def stop(self) -> None:
         with suppress(ProcessLookupError):
             self._process.kill()
@@ -57,6 +61,7 @@ class _Proxies:
     def __init__(self) -> None:
         self._flowing: dict[Direction, asyncio.Event] = {}
         self._most_delay_s = 0.0
+        self._delays_s: dict[Direction, float] = {}
 
     async def serve(self) -> None:
         while line := await asyncio.to_thread(sys.stdin.readline):
@@ -66,6 +71,8 @@ class _Proxies:
                 answer = await self._link(*command["link"])
             elif "slow" in command:
                 self._most_delay_s = command["slow"]
+            elif "far" in command:
+                self._delays_s = {(a, b): command["delay_s"] for a, b in command["far"]}
             else:
                 self._cut({(source, target) for source, target in command["cut"]})
             print(json.dumps(answer), flush=True)
@@ -100,17 +107,20 @@ class _Proxies:
             to_source.close()
             return
         await asyncio.gather(
-            self._pump(from_source, to_target, self._flowing[source, target]),
-            self._pump(from_target, to_source, self._flowing[target, source]),
+            self._pump(from_source, to_target, (source, target)),
+            self._pump(from_target, to_source, (target, source)),
         )
 
     async def _pump(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, flowing: asyncio.Event
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, direction: Direction
     ) -> None:
+        flowing = self._flowing[direction]
         with suppress(OSError):
             while chunk := await reader.read(CHUNK_BYTES):
                 if self._most_delay_s:
                     await asyncio.sleep(random.uniform(0, self._most_delay_s))
+                if delay_s := self._delays_s.get(direction):
+                    await asyncio.sleep(delay_s)
                 await flowing.wait()
                 writer.write(chunk)
                 await writer.drain()

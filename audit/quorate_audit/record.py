@@ -5,6 +5,7 @@ import json
 import lzma
 import time
 from dataclasses import dataclass, field
+from math import inf
 from pathlib import Path
 from typing import Literal, get_args
 
@@ -22,6 +23,10 @@ REFERENCED_PREFIX = "referenced-"
 """Of committees whose opens carry references, which only U judges."""
 REPORTED_PREFIX = "reported-"
 """Of committees that reports freeze, which only the rules of reports judge."""
+HELD_PREFIX = "held-"
+"""Of committees that each have one hold or none, which only the rules of recorded holds judge."""
+FOUNDED_PREFIX = "founded-"
+"""Of committees that exist for their founding, which only its rules judge."""
 TENANT_PREFIX = "tenant-"
 """Of the committees that named credentials found, which only I and the rules of access judge."""
 _WALL_AT_ZERO = time.time() - time.monotonic()
@@ -71,6 +76,10 @@ class Call:
     @property
     def settled(self) -> bool:
         return self.done or self.refusal is not None
+
+    @property
+    def is_not_admitted(self) -> bool:
+        return isinstance(self.reply, dict) and self.reply.get("code") == "not_admitted"
 
     @property
     def is_not_on_record(self) -> bool:
@@ -279,6 +288,48 @@ class Command:
     output: str
 
 
+@dataclass(slots=True)
+class Hold:
+    """When a committee's hold was asked for and reported, and likewise its pardon."""
+
+    committee: str
+    asked: float = inf
+    reported: float = inf
+    pardon_asked: float = inf
+    pardon_reported: float = inf
+
+
+@dataclass(slots=True)
+class Overload:
+    """The nodes were offered too much from `start` on. By `end` they had long recovered."""
+
+    start: float
+    end: float
+
+
+@dataclass(slots=True)
+class Layout:
+    """Where the status put each shard that was not moving, by the zones of its nodes."""
+
+    start: float
+    replicas: list[list[str]]
+    leaders: list[str]
+    leading: list[str]
+    """The leading zones that ran, if the fleet had had the time to follow them."""
+    was_short_of_cpu: bool = False
+    """Whether the nodes had just spent much of their time waiting for cores."""
+
+
+@dataclass(slots=True)
+class Excuses:
+    """Whom the status excused, in a fleet of one zone, and who had been silenced."""
+
+    start: float
+    nodes: int
+    excused: list[int]
+    silent: list[int]
+
+
 Entry = (
     Call
     | Trust
@@ -298,6 +349,10 @@ Entry = (
     | Backup
     | Outage
     | Command
+    | Hold
+    | Overload
+    | Layout
+    | Excuses
 )
 _ENTRY_TYPES = {kind.__name__: kind for kind in get_args(Entry)}
 
@@ -338,6 +393,10 @@ class Record:
     backups: list[Backup] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
+    holds: list[Hold] = field(default_factory=list)
+    overloads: list[Overload] = field(default_factory=list)
+    layouts: list[Layout] = field(default_factory=list)
+    excuses: list[Excuses] = field(default_factory=list)
 
     @staticmethod
     def load(path: Path) -> "Record":
@@ -364,4 +423,8 @@ class Record:
             backups=[entry for entry in entries if isinstance(entry, Backup)],
             outages=[entry for entry in entries if isinstance(entry, Outage)],
             commands=[entry for entry in entries if isinstance(entry, Command)],
+            holds=[entry for entry in entries if isinstance(entry, Hold)],
+            overloads=[entry for entry in entries if isinstance(entry, Overload)],
+            layouts=[entry for entry in entries if isinstance(entry, Layout)],
+            excuses=[entry for entry in entries if isinstance(entry, Excuses)],
         )

@@ -31,6 +31,8 @@ class Payer:
         self._rng = rng
         self._keys = Keyring(rng)
         self._epoch = configs.of_equals(beside.live["network"], self.name, self._keys)
+        if beside.has_stoppers:
+            self._epoch["config"]["stoppers"] = [self._epoch["config"]["members"][1]["name"]]
         self._epochs: dict[str, Json] = {}
         self._references: list[str] = []
         self._opens: list[Request] = []

@@ -83,15 +83,8 @@ async def report_beside_lost_shards(stage: Stage) -> None:
 async def _report_amid(stage: Stage, first: faults.Fault, second: faults.Fault) -> None:
     thefts = [Theft(stage, shard, stop) for shard in stage.placement for stop in (None, 2)]
     await stage.expect("reports are taken", asyncio.gather(*(each.begin() for each in thefts)))
-    await _suffer(stage, first)
+    await stage.suffer(first)
     await stage.expect("reports freeze", asyncio.gather(*(each.freeze() for each in thefts)))
-    await _suffer(stage, second)
+    await stage.suffer(second)
     thaws = (each.thaw(pardons=at % 3 == 0) for at, each in enumerate(thefts))
     await stage.expect("thaws are answered", asyncio.gather(*thaws))
-
-
-async def _suffer(stage: Stage, fault: faults.Fault) -> None:
-    """Two faults that each kill a minority of a shard are no restart of most of it."""
-    async with stage.noting_restarts():
-        await fault(stage)
-        await stage.recovery()

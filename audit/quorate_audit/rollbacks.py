@@ -151,6 +151,7 @@ async def restore_stopped_fleet(stage: Stage) -> None:
         kept_until = now()
         await stage.cluster.kill(stage.nodes)
         await stage.cluster.snapshot(stage.nodes)
+        stage.cluster.keep_peers_files()
         await stage.cluster.start(stage.nodes)
         await _end_and_restore(stage, baits, kept_until, [])
 

@@ -12,7 +12,7 @@ from .client import Client, Request
 from .cluster import Cluster, CommandFailed, Nodes
 from .committee import Committee
 from .load import Load
-from .proxy import Network
+from .proxy import Direction, Network
 from .record import Recorder, Upset, Wait, now
 from .wire import Json
 
@@ -58,8 +58,11 @@ class Stage:
             if shard in (None, wire.shard_of(name, len(self.placement))):
                 return name
 
+    def shard(self, committee: Committee) -> int:
+        return wire.shard_of(committee.name, len(self.placement))
+
     def replicas(self, committee: Committee) -> set[int]:
-        return self.placement[wire.shard_of(committee.name, len(self.placement))]
+        return self.placement[self.shard(committee)]
 
     def hosted_by(self, nodes: Nodes) -> list[Committee]:
         """The committees that have a majority of their replicas among `nodes`."""
@@ -79,9 +82,13 @@ class Stage:
         leader = await self.rotation(self.any_committee())
         return [leader, *self.others([leader])[:count]]
 
-    async def isolate(self, nodes: Nodes) -> None:
+    def border(self, nodes: Nodes) -> list[Direction]:
+        """Both directions of each link between them and the rest."""
         outward = [(inside, outside) for inside in nodes for outside in self.others(nodes)]
-        await self.network.cut(outward + [(outside, inside) for inside, outside in outward])
+        return outward + [(outside, inside) for inside, outside in outward]
+
+    async def isolate(self, nodes: Nodes) -> None:
+        await self.network.cut(self.border(nodes))
 
     async def heal(self) -> None:
         await self.network.cut([])
@@ -128,6 +135,12 @@ class Stage:
                 self.recorder.add(
                     Upset("restart", shards, max(start, self.cluster.last_whole), now())
                 )
+
+    async def suffer(self, fault: Callable[["Stage"], Awaitable[None]]) -> None:
+        """One fault within another. Two that each kill a minority are no restart of a shard."""
+        async with self.noting_restarts():
+            await fault(self)
+            await self.recovery()
 
     async def expect(self, what: str, happening: Awaitable[T]) -> T:
         start = now()

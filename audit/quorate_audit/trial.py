@@ -89,7 +89,7 @@ async def run(
         cleanup.push_async_callback(client.close)
         names = _spread_names(committees, trust.shards)
         members = [
-            Committee(trust.network, name, client, rng(name), (seed + index) % 2 == 0, shape.rules)
+            Committee(trust.network, name, client, rng(name), (seed + index) % 2 == 0, shape)
             for index, name in enumerate(names)
         ]
         load = Load(members, trust.shards, client, rng("load"), shape.references)

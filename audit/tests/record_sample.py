@@ -11,11 +11,18 @@ from tempfile import TemporaryDirectory
 from quorate_audit import (
     backups,
     disks,
+    excuses,
     faults,
+    foundings,
+    holds,
     late_watches,
     locks,
+    overloads,
     programs,
+    regions,
     reports,
+    seals,
+    shelves,
     tenants,
     thefts,
     trial,
@@ -51,13 +58,32 @@ SAMPLES = [
         2,
         [tenants.change_scopes, tenants.exceed_quotas, tenants.crowd_a_shard],
     ),
+    (Shape("seals", nodes=7, replicas=3), 1, [seals.kill_sealing_leader]),
+    (Shape("stops", nodes=5, references=True, stoppers=True), 2, [faults.late_copies] * 3),
+    (
+        Shape("holds", nodes=7, replicas=3),
+        1,
+        [holds.hold_through_losses, foundings.found_across_generations],
+    ),
+    (Shape("excuses", nodes=9, heal_after_s=3), 1, [excuses.power_cut_past_the_excuses]),
+    (
+        Shape("regions", nodes=5, zones=3),
+        1,
+        [regions.spread_over_regions, faults.power_cut_with_one_good_copy],
+    ),
+    (Shape("overloads", nodes=5, proxies=False), 1, [overloads.overload]),
+    (Shape("shelf", nodes=5, shelf=True), 1, [shelves.order_a_shelf]),
 ]
 BULKY = dict.fromkeys(
-    ["backups", "reports", "rules", "tenants", "thefts"],
+    ["backups", "reports", "rules", "tenants", "thefts", "stops"],
     r"pending|inbox|\w*events|epochs|notices|alarms",
 )
 """By sample, the reads of the load that its lies do not need."""
 BULKY["operations"] = r"inbox\w*|epochs|certificate"
+BULKY |= dict.fromkeys(
+    ["seals", "holds", "excuses", "overloads", "shelf"],
+    r"pending|inbox|\w*events|epochs|notices|alarms|outcomes|metrics|fleet",
+)
 
 tenants.TIGHT_LIMITS.update(open_per_member=100, decisions_per_shard=1000)
 for shape, committees, plan in SAMPLES:

@@ -14,6 +14,7 @@ import tomllib
 import urllib.request
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +26,10 @@ KUBECTL = """#!/bin/sh
 # exec --stdin --namespace NAMESPACE POD --container CONTAINER -- COMMAND...
 [ -e "volumes/$5/machine" ] && running=node || running=await
 [ "$4 $7" = "bank $running" ] && cd "volumes/$5" && shift 8 && exec "$@"
+"""
+SHELF = """key_file = "shelf.key"
+stores.east = { kind = "directory", path = "../../claims/history-1" }
+stores.west = { kind = "directory", path = "../../claims/history-2" }
 """
 
 
@@ -53,10 +58,23 @@ class Pod:
             " ".join(self.spec[kind][0]["command"]) for kind in ("initContainers", "containers")
         )
         command = ["sh", "-c", f"{first} && exec {then}"]
+        settings = self.spec["containers"][0].get("env", [])
+        env = os.environ | {it["name"]: str(self.outside(it["value"])) for it in settings}
         with open(f"{self.volume}.log", "a") as log:
             self.process = subprocess.Popen(
-                command, cwd=self.volume, stdout=log, stderr=log, start_new_session=True
+                command, cwd=self.volume, env=env, stdout=log, stderr=log, start_new_session=True
             )
+
+    def outside(self, path: str) -> Path:
+        """Where a path of the node's container is here. A Secret or a claim is a folder."""
+        mounts = self.spec["containers"][0]["volumeMounts"]
+        mount = next(it for it in mounts if Path(path).is_relative_to(it["mountPath"]))
+        volume = next(it for it in self.spec["volumes"] if it["name"] == mount["name"])
+        if "secret" in volume:
+            folder = Path("secrets", volume["secret"]["secretName"])
+        else:
+            folder = Path("claims", volume["persistentVolumeClaim"]["claimName"])
+        return folder.absolute() / Path(path).relative_to(mount["mountPath"])
 
     def kill(self) -> None:
         if self.process.poll() is None:
@@ -92,11 +110,31 @@ def deliver(pods: list[Pod]) -> None:
     assert not os.listdir("net/machines")
 
 
-def check(stack: ExitStack) -> None:
-    values = "image=quorate,zones.a=2,zones.b=2,zones.c=1"
+def render(*more: str) -> list[Any]:
+    values = ",".join(["image=quorate,zones.a=2,zones.b=2,zones.c=1", *more])
     run(f"helm lint --strict {HELM}/quorate --set {values}")
     text = run(f"helm template fleet {HELM}/quorate --namespace bank --set {values}")
-    rendered = list(yaml.safe_load_all(text))
+    return list(yaml.safe_load_all(text))
+
+
+def give_shelf(pods: list[Pod]) -> None:
+    """Makes the Secret and the claims, and upgrades the chart. Pods see that once they restart."""
+    rendered = render("shelf.secret=old,shelf.claims.east=history-1,shelf.claims.west=history-2")
+    sets = {it["metadata"]["name"]: it["spec"] for it in rendered if it["kind"] == "StatefulSet"}
+    for pod in pods:
+        pod.spec = sets[pod.volume.name.rpartition("-")[0]]["template"]["spec"]
+    for folder in ("/etc/quorate/shelf", "/mnt/shelf/east", "/mnt/shelf/west"):
+        pods[0].outside(folder).mkdir(parents=True)
+    Path("secrets/old/shelf.toml").write_text(SHELF)
+    run("quorate fleet shelf new-key --out secrets/old/shelf.key")
+
+
+def has_pack(store: Path) -> bool:
+    return any(store.glob("*/*/*-*"))
+
+
+def check(stack: ExitStack) -> None:
+    rendered = render()
     subnet = f"127.{random.randrange(100, 200)}.{random.randrange(250)}"
     pods: list[Pod] = []
     for each in (it for it in rendered if it["kind"] == "StatefulSet"):
@@ -130,6 +168,8 @@ def check(stack: ExitStack) -> None:
     run("quorate committee found treasury ann.pub --threshold 1 --key ann.key --yes")
     run("quorate decision open treasury wages --reference may --approve --key ann.key --yes")
 
+    give_shelf(pods)
+
     # The power fails, and the first zone's volumes are lost.
     for pod in pods:
         pod.kill()
@@ -148,6 +188,11 @@ def check(stack: ExitStack) -> None:
     run("quorate fleet status --healthy --wait 120s")
     assert "approved" in run("quorate decision list treasury --all")
 
+    run(f"quorate fleet shelf order --shelf secrets/old/shelf.toml --window 4s {SIGNED}")
+    for store in ("/mnt/shelf/east", "/mnt/shelf/west"):
+        until(f"{store} has a pack", partial(has_pack, pods[0].outside(store)))
+    assert "lacks" not in run("quorate fleet shelf status")
+
 
 def main() -> None:
     os.chdir(sys.argv[1])
@@ -157,7 +202,7 @@ def main() -> None:
     os.environ.update(QUORATE_HOME="home", QUORATE_CLUSTER="net/cluster.toml")
     with ExitStack() as stack:
         check(stack)
-    print("the chart's pods found a fleet, and come back from a power cut that lost a zone")
+    print("the chart's pods found a fleet, outlive a power cut and a zone, and use a shelf")
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 # When a keeper is killed
 
-> The executor is now a subreaper too, and ends what a killed keeper leaves. A payer's processes inherit a lock, so no executor starts beside one that survived both. A survivor that has also closed the lock's file is left (C7).
+> The executor is now a subreaper too, and ends what a killed keeper leaves. A payer's processes inherit a lock, so no executor starts beside one that survived both. A survivor that has also closed the lock's file was left (C7).
 
 ## The problem
 
@@ -41,3 +41,5 @@ Our first test of the lock killed the keeper and the executor with one command, 
 ## What is left
 
 A child escapes if its keeper and the executor are both killed, and it has left its session and closed the files that it inherited. A daemon that is started through Python's `subprocess` does the last two. The next executor then sees nothing of it. A namespace would cure that where one is allowed, so it is not past the bounds, and it stays in the known issues. A container or a systemd unit ends such a child.
+
+**Since.** It is mended by [a record of each try](a-record-of-each-try.md).

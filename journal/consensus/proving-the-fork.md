@@ -35,7 +35,7 @@ The study approved 100 decisions, forked, and let the kept side approve 100 more
 - **`Record::Salvaged`** has the last outcome that a salvage kept. Without it, a second rollback to the same disks would hide decisions that had been readable after the first.
 - **An outcome's hash now covers its epoch.** Both timelines can approve one request under rival epochs with the same number, and the archive would then give a certificate under the wrong one. It still fits one block of SHA-256, and one allocation takes the place of two.
 
-The rule by counts is left in `abandoned/counts.rs`. It judges a fleet at level 7, and the outcomes from before level 8, for which no ledger could get hashes in time. Without it, a fork from before the upgrade would lose its whole generation.
+The rule by counts is left in `legacy/counts.rs`. It judges a fleet at level 7, and the outcomes from before level 8, for which no ledger could get hashes in time. Without it, a fork from before the upgrade would lose its whole generation.
 
 ## Wrong guesses
 

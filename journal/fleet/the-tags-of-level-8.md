@@ -19,7 +19,7 @@ So a *positional* tag is taken by landing, and this page follows the code. We ha
 ## Rules
 
 - A gate compares with a constant in `fleet::since` that is named after its feature. A shard's own rules ask whether its log has an entry of level 8.
-- A new variant goes last. New state goes in `stored/v8.rs`, and its one-time step in `enter_format`.
+- A new variant goes last. New state is a field of `Saved`, listed in `legacy/layouts/checkpoints.rs`. A rule gets a name in `legacy/rules.rs`, and its one-time step goes in `enter_format`.
 - Postcard has no optional fields. A new field between nodes is a new variant that is sent only at level 8, or a value that trails its message.
 - When 0.10.0 is released, this level is closed and gets its fixtures. What is still reserved then takes level 9.
 

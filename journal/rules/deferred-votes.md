@@ -63,4 +63,4 @@ The answer reuses `unsettled`, so that clients of 0.9.0 can read it. Its text th
 
 [`deferred.rs`](../../crates/shard/tests/rules/deferred.rs) has the rules, and [`revoked_votes.rs`](../../crates/quorate/tests/users/executor/revoked_votes.rs) both endings on real processes. The test of every way to vote under three rules predicts each deferral with its own evaluator. It and one script of the simulator had expected such a vote to count at once, and now judge it after the deadline.
 
-The simulator's seeds draw deferred votes amid their faults, and the checker judges those as it does any delayed vote. No seed notices if the cure is taken out, since the old order of votes broke no promise that the checker knows. The scripted tests do. A judge of the plain cases, `5082b893`, found nothing in 300 seeds with the cure taken out, and was reverted. It wanted a vote that was first sent after its key had been shown as revoked, and the load probably draws too few of those.
+The simulator's seeds draw deferred votes amid their faults, and the checker judges those as it does any delayed vote. No seed notices if the cure is taken out, since the old order of votes broke no promise that the checker knows. The scripted tests do. A judge of the plain cases, `5082b893`, found nothing in 300 seeds with the cure taken out, and was reverted. It wanted a vote that was first sent after its key had been shown as revoked, and the load probably draws too few of those. [Later seeds](../testing/seeds-with-traps.md) set that case up, and do notice.

@@ -245,4 +245,4 @@ In the run that refused, signatures waited 130 to 310 ms at loads that the same 
 
 `a_flood_of_foundings_is_checked_at_its_rate_and_a_crowded_machine_checks_fewer` failed once in CI, and then in 54 of 240 runs on a busy machine. Every founding of its first batch was turned away.
 A founding went by one sample of the wait, and that counts the time for which its socket has had unread input. So a large batch that took 60 ms to read refused itself, as a plan of hundreds of vaults would have.
-Foundings are now refused only once the waits have been that long for half a second, over at least five batches. The test is unchanged. A surge of opens on a calm node is still judged by one sample, once it is past the least ceiling.
+Foundings are now refused only once the waits have been that long for half a second, over at least five batches. The test is unchanged. A surge of opens was still judged by one sample, until [a later change](a-stall-is-no-overload.md), which also revised the rules above.

@@ -106,7 +106,7 @@ We had hoped that the decoding's departure would leave room, and it did not. A l
 
 ## What is left
 
-- The next cut is the leader's. It finds a vote's proposal by its id about eight times, to price, prepare and answer it, and each time through a hash table and a tree. A serial that travelled with the request would make that once. This is read from the code, and not measured.
+- The next cut is the leader's. It finds a vote's proposal by its id about eight times, to price, prepare and answer it, and each time through a hash table and a tree. A serial that travelled with the request would make that once. [It was tried](what-holds-a-storm-back.md), and gained little.
 - In [three quiet pairs](the-figures-of-0100.md#against-090) with all of 0.10.0's changes, rotations took 1.5 to 2.7 s among rivals and 1.6 to 1.9 s among newcomers, against 4.1 to 7.0 s in 0.9.0. The goal is 250 ms. No quiet run has the smaller changes or the client's window by themselves, nor is there one of `waves.toml` or on three cores. We wrote `waves.toml` after the changes to the nodes, and tuned nothing for it.
 - In those overloaded runs, reads still waited 3 to 7 s in their worst second. A quarter of them are forwarded, and we guess that those wait behind forwarded votes.
 - The meter is still each front's, and not the node's. It matters only once the loops are full.

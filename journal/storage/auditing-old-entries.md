@@ -43,7 +43,7 @@ It did break the premise that one leader wrote each term. Releases up to 0.7.0 c
 `repair/audits.rs` makes its data at level 6 and migrates it. It covers a run that the checkpoint condemns, one that only its next entry condemns, one that only peers dispute, one that all replicas have, and an absent replica.
 A random script draws the run, up to three nodes that have it, and the number of later elections. It runs four seeds, and `AUDIT_SEEDS` sets more.
 
-The simulator's last stage marks stores as unvetted, which has every entry audited, and it demands that the audit passes. So random seeds take it through whatever their salvages, restores and rollbacks have left. They look for false alarms, and plant no foreign entry.
+The simulator's last stage marks stores as unvetted, which has every entry audited, and it demands that the audit passes. So random seeds take it through whatever their salvages, restores and rollbacks have left. They look for false alarms, and plant no foreign entry. [Later seeds](../testing/seeds-with-traps.md) do.
 The 1,500 seeds from 74100000 pass, and audit 1,376 stores. So do the 1,000 from 74200000, which ran after the change to bytes. Before that change the random script passed 40 seeds, and it failed with the audit taken out.
 
 ## Cost

@@ -37,4 +37,4 @@ On a quiet machine of 32 cores, with 5.8 GiB and nothing new, three runs in turn
 
 ## What is left
 
-The listing and the manifest still have a line for each file, and both ends ask each file's size. So a backup with nothing new grows with the number of files, and the goal of 1.5 times from five weeks to a year is not met. We did not time it at a year. The cure is a manifest in chunks that do not change, or [fewer files](costs-that-grew-with-age.md#what-is-left).
+The listing and the manifest still have a line for each file, and both ends ask each file's size. So a backup with nothing new grows with the number of files, and the goal of 1.5 times from five weeks to a year is not met. We did not time it at a year. Asking a file's size took 3.3 µs in memory, in Python on a busy machine. For a year's 5.5 million files that is 18 s at each end, before any disk is read. The cure is a manifest in chunks that do not change, or [fewer files](costs-that-grew-with-age.md#what-is-left).

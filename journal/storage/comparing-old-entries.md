@@ -24,7 +24,9 @@ All but the chosen one were weighed by reading.
 ## The decisions within it
 
 - **The question names a committed position,** and a lender gives only what its log shares with that. Without it, an uncut tail or another life of the log would count as dissent, and the leader that could replace those would be the one that waits. A node of 0.9.0 ignores the position, so its tail can cause a wait until it is cut.
-- **A follower counts only lenders that share that position,** and needs a quorum of them. It may have been sent a foreign run, and then nobody would share it, and nobody would object. A leader or a closed replica counts every answer, since after a loss it may have the only log.
+- **A replica counts only lenders that share that position,** and needs a quorum of them. A follower may have been sent a foreign run, and then nobody would share it, and nobody would object. A closed replica also goes on once every other has answered, since after a loss it may have the only log.
+  At first a leader or a closed replica counted any answer, for that reason. [The release's sweep](../testing/open-seeds.md#the-sweep-of-0100) showed that this was wrong: a lagging follower's "I cannot tell" passed for "I lack it", and with the third replica cut off, the leader believed its foreign entry. For a leader the reason did not hold either, since it sends its log to its followers whether or not it can apply it. A script then showed a closed replica computing its checkpoint from a foreign entry in the same way. Each case has a test.
+  The price is a wait. A closed replica whose position too few share now waits for a silent peer, until that returns or is written off. Unless the shard has lost that position, its election waits for the same peer.
 - **The node keeps what the others have, and not a verdict.** Each reader compares the bytes in its own hand. So no repair or refill has anything to invalidate, and the core's thread reads nothing but one entry for an error in the log.
 - **A silent replica is awaited for a second, once.** After that it is asked and not awaited until it answers. Waiting for all would let one dead node stop a migration.
 - **A leader has old entries confirmed before it packs them,** since only a majority reads a pack back, and the true copy then goes. We first left this out. The pack's own job could not do it, since a pack needs hundreds of answers. So a cursor runs ahead of the packs, by up to 256 entries in two ticks. Nothing that comes from the shelf is compared again.
@@ -41,4 +43,4 @@ A log that began at level 7 pays a look at the first byte of each batch. For the
 - An entry that no running replica contradicts is believed. That is [past the bounds](../../docs/promises.md#others), and a test runs both executions. So is a state that an earlier release had already built from a foreign entry on most replicas.
 - The restore of a backup applies the entries after its checkpoint with nobody to ask. The search for release 0.1.0's first record does not ask either, and decides only between `past_retention` and `no_such_item`.
 - A difference shows only in the node's log, and as `busy`. The status does not name it.
-- The simulator's random seeds plant no foreign entry, and no real process has met one.
+- No real process has met a foreign entry. [Later seeds](../testing/seeds-with-traps.md) of the simulator plant them.

@@ -31,7 +31,15 @@ The budget alone bounds a page, at either level. A whole export would still read
 
 Each open read one page of each table, twice, and waited for every read. The screen now prefetches 32 opens ahead. With the index dropped from the cache every 10 ms and 8,000 opens a second offered, a shard took 3,223, 3,392 and 2,714 before, and 5,717, 6,025 and 6,438 after. **That misses the goal, and the study's script passed only the last of those runs.** On the busy machine where it was written, it took 7,979 with a median of 20 ms. We guess that the quiet machine's disk was at its limit of operations, and did not trace it.
 
-Those runs prefetched two pages, which cross a block's edge one time in four. It now asks for one block, which we could not time there again. On the busy machine it took 8,011. The next step is the study's other half: a name and its alias could share a home page, which halves the reads. That needs a new edition of the tables, and every index made again.
+Those runs prefetched two pages, which cross a block's edge one time in four. It now asks for one block, which we could not time there again. On the busy machine it took 8,011.
+
+The second read of each table looked for an *alias*, which only a reference in a spelling from before level 7 has. Hardly any table holds one. Since `b3cfa03e`, a table notes which kinds of name it lacks, and that search skips it. This halves the reads, which a test in `ages.rs` counts. We have not timed it, so the goal is not yet shown to be met.
+
+| Way to halve them | Verdict |
+|---|---|
+| A name and its alias share a home page, as the study advised | It needs a new edition of the tables. Every index would be made again, at the upgrade and on a way back |
+| Skip aliases in a shard that began at level 7 | It infers the fact from two rules of spelling that must agree for ever. A mistake pays twice |
+| **A note in the padding of the table's first page** | Chosen. Release 0.9.0 ignores it. A table with no note, or a damaged one, is searched as before, and so is any that it is merged into. So an upgraded fleet gains less until its index is made again |
 
 ## Room after moves (V17)
 
@@ -48,7 +56,7 @@ Our first version kept the scrubber's usual rate, and failed the study's script:
 
 ## What is left
 
-**A start still grows with the files,** by 11 times from five weeks to a year, at 0.7 µs each. The listing finds the end of the log, a second log, missing files and garbage. A hint of the last segment would skip it, but then a node could vote before it had seen a later segment behind a gap. Folders by segment number would keep those checks, and would also avoid ext4's limit on the size of a folder. That changes every tool that knows the paths.
+**A start still grows with the files,** by 11 times from five weeks to a year, at 0.7 µs each. The listing finds the end of the log, a second log, missing files and garbage. A hint of the last segment would skip it, but then a node could vote before it had seen a later segment behind a gap. Folders by segment number would keep those checks, and would also avoid ext4's limit on the size of a folder. That changes every tool that knows the paths. A bare listing of 200,000 names in memory took 0.45 µs each, in Python on a busy machine. So the listing itself is most of that cost, and quicker code around it cannot meet the goal. We left it.
 
 **A light load still takes more bytes.** We took one segment of 0.9.0 apart at 500 a second. It had 32,643 entries in 2,077 batches, for about 7,800 decisions.
 

@@ -31,7 +31,7 @@ A roll is due once the heads have carried one item for each 16 in the roll. Our 
 | 0.9.0 meets such a head | Stores learn the level only as the node records it. The head also begins with bytes that are no number, so 0.9.0 stops and deletes nothing |
 | A full disk needs a roll to free itself | No roll is written without room, and heads then carry more |
 
-One protection is narrower. The open segment alone used to be enough to fetch everything else from peers. Now it also takes one of the three copies of its roll. They lie in one folder, so they can share a bad region. With all three lost the store does not open, and the disk must be replaced. A sealed segment that loses its head and its twin is now rewritten from its seal, and not mended in place. The store's crash test of repairs keeps its old case, and has a second with rolls that spares one copy. Odd seeds of the store's random player write rolls, and the simulator draws them through small archive files. Its 329 fixed seeds do not catch `roll-deleted-early`, which needs a crash between a rollover and the next batch. Only the store's own crash test does.
+One protection is narrower. The open segment alone used to be enough to fetch everything else from peers. Now it also takes one of the three copies of its roll. They lie in one folder, so they can share a bad region. With all three lost the store does not open, and the disk must be replaced. A sealed segment that loses its head and its twin is now rewritten from its seal, and not mended in place. The store's crash test of repairs keeps its old case, and has a second with rolls that spares one copy. Odd seeds of the store's random player write rolls, and the simulator draws them through small archive files. Its 329 fixed seeds do not catch `roll-deleted-early`, which needs a crash between a rollover and the next batch. Only the store's own crash test did. [Later seeds](../testing/seeds-with-traps.md) crash in that moment.
 
 ## The gain
 

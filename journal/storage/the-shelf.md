@@ -1,6 +1,6 @@
 # The shelf
 
-> Old log entries can move to two object stores, while outcomes, references and the list of packs stay on the nodes. A lookup asks only a cache, so no store can hold up anything but an old certificate. A node kept an eighth of its bytes. The CPU that it costs at the peak is not yet measured.
+> Old log entries can move to two object stores, while outcomes, references and the list of packs stay on the nodes. A lookup asks only a cache, so no store can hold up anything but an old certificate. A node kept an eighth of its bytes. Its cost at the peak has an entry of its own.
 
 ## The problem
 
@@ -81,7 +81,7 @@ These are from one pair of runs of `measure/shelf.py`, with a development build 
 | The nodes' CPU, s | 234 | 333 | 5% more at the peak. **Not shown** |
 | A vote's p99, ms | 1,761 | 1,688 | No longer. The machine's load decides both |
 
-The CPU is 42% higher here, and was 27% higher in a shorter pair with a window of 4 s. A short window makes all the periodic work frequent: every pack is scrubbed each 40 s, and each of 20 shards makes a pack every 2.5 s and a step of age every 0.6 s. We guess that this is most of it, and have not profiled it. On paper, three sealings, two puts and four reads take about 8 µs of a decision's 230. The next step is three pairs at the peak, with a release build on a quiet machine and a window of minutes: `python3 measure/shelf.py target/release/quorate workloads/peak.toml --window 10min --duration 300`.
+The CPU is 42% higher here, and was 27% higher in a shorter pair with a window of 4 s. A short window makes all the periodic work frequent: every pack is scrubbed each 40 s, and each of 20 shards makes a pack every 2.5 s and a step of age every 0.6 s. We guess that this is most of it, and have not profiled it. On paper, three sealings, two puts and four reads take about 8 µs of a decision's 230. [A later entry](../speed/the-shelf-at-the-peak.md) has the profile.
 
 The manual's table for a year is calculated from the study's bytes for a decision, and its middle row from a guess between the other two.
 
@@ -93,5 +93,5 @@ The manual's table for a year is calculated from the study's bytes for a decisio
 - A replica trims without looking at the stores again. If both lose a pack within the window, only the scrubber's pass can save it.
 - A shard with lost history, or with an entry that no replica has, shelves nothing more. It could pack what it has, and leave a hole.
 - Packs that no list names are never deleted.
-- The Helm chart has no setting for a shelf, and credentials are read only at a start.
+- Credentials are read only at a start. The Helm chart mounts them from a Secret, and names the file in `QUORATE_SHELF_FILE`, since `node.toml` lies on each pod's volume. Its check runs a shelf of two directories, but no cluster has mounted the Secret.
 - A full pack is taken to be due from the size of the last pack's entries. After a quiet hour, a peak can therefore run for some minutes before its first pack. That costs no disk, since the window is far longer.

@@ -32,10 +32,10 @@ The power cut was `cluster down`, which is a clean stop. The runbook's own tests
 | Runbook | No heading fitted one node with an old disk. The answer, which is to wait, was the last sentence of a paragraph under "When half the disks are empty" | A table of symptoms leads to it, and it opens its section |
 | Runbook | The status table had 22 rows in no order, and "that command" pointed at another row. Revive, write off, shard and timeline were not in the glossary | There are three tables, each row stands by itself, and the words are defined |
 
-## What is left
+## The commands
 
-These are in the commands, and were not changed.
+Three stumbles were in the commands, and were mended later, each with a test.
 
-- The status advises stopping a node for good in the first seconds after a start, when waiting is enough.
-- `fleet recover` says `no key is chosen` without showing the order that it needs a key for, or naming `--out`.
-- On a local cluster its `NEXT` line names `cluster prepare` and `fleet add`, where `cluster grow` is the one command needed.
+- The status advised stopping a node for good in the first seconds after a start, when waiting is enough. One look cannot tell a starting node from a sick one, and a report has no age. So the status now says to ask again, and only `fleet recover` advises a stop, once it has watched the node for five seconds.
+- `fleet recover` said `no key is chosen` without showing the order that it needs a key for, or naming `--out`. It now does both, as do the other commands that review and sign through the same function.
+- On a local cluster its `NEXT` line named `cluster prepare` and `fleet add`, where `cluster grow` is the one command needed. It now names both ways, since a cluster file does not say whether its nodes are local.

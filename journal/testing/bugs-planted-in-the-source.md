@@ -60,3 +60,15 @@ The command line's tests and the independent check both start nodes with an empt
 ## The last run
 
 At `960d6e64`, with the bugs that other changes had added meanwhile, all 132 listed tests of 120 bugs caught theirs.
+
+## The run for 0.10.0
+
+At `c86d8647`, 271 of the 274 listed tests caught their bug. In each of the other three, a guard of this release had come to hide the one that the test was written for, while the test went on passing.
+
+| Bug | What hid it | What catches it now |
+|---|---|---|
+| `witness-acks-before-sync` | The second round of a rotation. It syncs too, and it gave a quick disk the time to finish the first sync | The bug is planted in both rounds, and the test also runs with slow disks. The planting alone was not enough |
+| `key-leaves-in-a-freeze` | The leader's check of a committee that has a stamp | The bug is planted there too |
+| `timelines-hash-no-epoch` | The hash of opens, which also covers proposals. So the two rival proposals told the timelines apart | The test makes both proposals before the fork. Without the epoch in the hash, an abandoned approval then stands, so that guard is still needed |
+
+Each of the three now fails with its bug and passes without it.

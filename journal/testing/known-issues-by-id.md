@@ -11,8 +11,7 @@ The old page also said that "the trouble of the last row" was seen on real proce
 
 | Id | What you see | Under | Has a test that is expected to fail |
 |---|---|---|---|
-| C7 | A payment is made twice. | [A payment is made twice, or decisions are lost](../../docs/known-issues.md#a-payment-is-made-twice-or-decisions-are-lost) | No |
-| V31 | Recent decisions read `interrupted` after the disks of a fleet were mixed with those of a copy. | [A payment is made twice, or decisions are lost](../../docs/known-issues.md#a-payment-is-made-twice-or-decisions-are-lost) | No |
+| V31 | Recent decisions read `interrupted` after the disks of a fleet were mixed with those of a copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |
 | E42 | The fleet does not serve again after nodes were lost during a growth. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | M63 | A shard with full disks takes no decisions, and does not free itself. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | M113 | A node's spare room does not protect it from a full disk. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
@@ -30,7 +29,8 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | P45 | `key revoke --out` is slow to write its file. | [It takes longer to stop a thief or a hostile member](../../docs/known-issues.md#it-takes-longer-to-stop-a-thief-or-a-hostile-member) | Yes |
 | H14 | A shard uses more memory than its part of the budget. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | M60 | On a busy machine, requests are held up for a second or more. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
-| V12 | Votes wait for up to 3 s as an overload begins, and waits can stay high for four seconds after it. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| V12 | Votes wait for up to 3 s as an overload begins, and waits can stay high for five seconds after it. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| V12 | A node refuses some opens of a load that it could carry. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | J23 | The inbox of a key that thousands of committees name is minutes late. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | M108 | An executor with a new state file refuses a new approval as older than that file. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | M40 | A node that reloads its TLS certificate accepts one from any authority. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
@@ -39,10 +39,16 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | T12 | A committee's first payment waits for up to a minute. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | E39 | A signer leaves other committees waiting behind one committee's decisions. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | M77 | A batch of a TypeScript stream is late. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
-| J27 | Opens that have references wait. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
+| J27 | Opens that have references wait. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| None | Near the peak, the slowest requests take about 20 ms longer, and the slowest rotations 50. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | M94 | A shard's rotations take about four seconds. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | M128 | A shard has an election a few seconds after a handover. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | V18 | A request waits for 2.5 s, where the goal is 2 s. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| None | Requests wait for seconds, and shards have repeated elections, at only 250 decisions a second. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| None | In a fleet of thousands of nodes, a storm of rotations holds other committees' writes up for seconds. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| None | With thousands of nodes on one machine, a founding takes over a minute, and rival proposals hold requests up for half a minute. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| V32 | Two nodes keep an unused copy of a shard, which takes room on their disks. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
+| V33 | A ready node keeps the file `log/unvetted`, and so checks its whole log again at each start. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | No |
 
 ## The history of seeds
 

@@ -1,4 +1,4 @@
-# What is open on the way to 0.10.0
+# What is open in 0.10.0
 
 > The suspected bugs, untried leads and missing checks that the known issues do not list.
 
@@ -10,33 +10,36 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 |---|---|
 | [Recorded holds](../rules/recorded-holds.md#what-is-left) | Two needless holds are known only from reading: one for a key that is seated again under a full list of revoked keys, and one for a removal whose link the witnesses never got |
 | H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
-| M60, M63, M86, M103, M107 | Each file names a cure or a reason |
+| M60, M103, M107 | Each file names a cure or a reason |
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |
-| K3 | One cure was tried, and failed |
-| W3, P45, E39, J23, J27, U3, T12, M94 | No fix has been tried |
+| K3, M94, M128, M86, M63 | [What each cure would need](../fleet/five-stalls-that-stay.md). One cure of K3 was tried, and failed |
+| W3, P45, E39, J23, U3, T12 | No fix has been tried |
 | All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof. The file of M60 says why it has no test |
 
 ## Seen, but with no test
 
-- With a shelf and a retention, archived records that are destroyed on every replica cannot be computed again once the first pack is pruned. The shelf's CPU at the peak is unmeasured, and a refill missed its goal. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
+- After a fleet had resumed with its memory, one `executor --once` [exited with 0 and did nothing](the-last-cures-on-real-processes.md#machines-that-resume-with-their-memory-d2), where it should have told of the loss. The next run met the loss, and nothing was skipped or paid twice.
+- With a shelf and a retention, archived records that are destroyed on every replica cannot be computed again once the first pack is pruned. The shelf [misses its goals at the peak](../speed/the-shelf-at-the-peak.md), and a refill missed its own. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
 - With both stores of a shelf gone, the nodes made about 7,600 failed fetches, most likely in the 10 s of one export. In another run with large payloads, the rate fell to a fifth for 70 s, and nobody has traced why. [The trial](the-shelf-on-real-processes.md#smaller-things) has both.
-- An old copy that is unpacked over a node's data [still counts in four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk), by reading. No seed draws an unpacking.
+- An old copy that is unpacked over a node's data [still counts in four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk), by reading. The seeds draw only the worst overlay.
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.
 - In the simulator, opens with references wait for a rotation after a salvage, so a committee that cannot rotate never gets those back.
 - `close-proving` was once accepted while the whole old fleet was only paused.
 - In 2 of 56 runs, full disks took 82 s to free themselves in place of 52 s, probably by one more interval between checkpoints.
 - With every node's reads at 150 ms, 40 readers of a chain of 21 epochs [stalled its whole shard](../clients/bugs/v10-a-veto-waited-for-a-chain.md), probably by reads on the core's thread. With eight more tabs of the page over HTTP/1.1, a veto took 17 s.
-- No seed notices if a revoked key's vote [counts at once](../rules/deferred-votes.md#what-checks-it).
+- In seed 2000000478, [a time lock opens later](open-seeds.md#a-late-lock-over-distant-zones) than its judge allows.
 - After all the voters are wiped, a log that is left only on a node which its shard has moved off is set aside, [unless that node wins their election](../storage/bugs/v10-a-history-on-a-node-that-had-left.md). Its decisions read `interrupted`. That is past the bounds of D, but the bytes exist, so another design could use them. After a timeline is given up such a log is used, [but for two cases that are known from reading](../consensus/the-best-last-resort.md#what-is-left).
 - Seed 603001992 once stalled past the bounds, but passes at `16625378` and two neighbours. Four older seeds with slow answers have no script: 80019051, 61000807, 73004919 and 320011776.
 - With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered, and in a third 19,625 expired. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. All were on a busy machine.
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.
 - A newcomer without `data/new` stays blank for about 1.3 s after `fleet add`. A power cut then stops every shard until `--accept-empty`. So does killing a founder early in its first start.
 - Three scripts of the simulator pass only with their own seed, and did so before foundings named a generation. Of seeds 2 to 8, `a_leader_whose_drive_fails_reads_hands_over` fails on seven, `peers_that_have_agreed_still_count_once_they_have_lost_the_entry` on five, and `so_does_one_whose_repair_waits_for_a_replica_that_is_away` on two. Nobody has traced whether the tests or the nodes are at fault.
+- The page still shows a raw message for a vote with a read-only token and for a short id, and its search matches only prefixes (V27).
+- A repeated backup does not warn if it cannot save how far it has reread.
 - Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.
 - In a chain of three half-connected nodes, the middle one can make no fallback read (Q2). A fleet that an earlier release restored keeps the old names of its zones (A9).
 - The reports of some early testers were lost. M7 and M10 are among their finds, and nobody can now say what those were, or whether they are fixed. No tester's script for a bug whose id begins with M is kept, so only the project's own tests show those fixes.
-- With its index out of the cache, a shard took only 5,700 to 6,400 of 8,000 opens a second on one machine, and all on another (V14). A start and a backup with nothing new still grow with the number of files. [The journal](../storage/costs-that-grew-with-age.md) has the figures.
+- With its index out of the cache, a shard took only 5,700 to 6,400 of 8,000 opens a second on one machine, and all on another (V14). Its reads have since been halved, which is counted but not timed. A start and a backup with nothing new still grow with the number of files. [The journal](../storage/costs-that-grew-with-age.md) has the figures.
 
 ### Holds
 
@@ -50,6 +53,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 
 ## Known only from reading
 
+- A closed replica that computes a lost checkpoint again believes an entry from before 0.9.0 once [every peer has answered](../storage/comparing-old-entries.md#the-decisions-within-it), even if each lags and cannot tell. The promises except an entry that no running replica contradicts, but a lagging peer may have the true one.
 - A young shard with a retention can show a gap for the retention until it first archives something, since `KnownTrims::earlier` takes a cohort that archived nothing for one of an older format.
 - Dates still judge a rotation after a backup by a release before 0.8.0.
 - A node stays blank while any of its replicas is unsure, so one lost shard can keep it from counting for orders.
@@ -60,22 +64,18 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 
 ## Not tried
 
-- D2's cure on real machines that resume with their memory. [A trial](six-cures-on-real-processes.md#a-watch-and-a-list-after-a-rollback-d2) put back only the disks. Nor has the fix of [an empty pack](the-shelf-on-real-processes.md#the-find-an-empty-pack-was-never-mended) been run on real processes, or against S3.
+- The fix of [an empty pack](the-shelf-on-real-processes.md#the-find-an-empty-pack-was-never-mended) on real processes, or against S3. Nor have real processes met a foreign entry from before 0.9.0 (B23), or has an executor's record of its tries (C7) run under a real systemd unit.
 - The probe, through a balancer, of an old node that is cut off but alive.
 - `--give-up-timeline` during the upgrade, a shard's loss in a partial pardon, and a power cut while the index of references is made anew.
 - No seed draws a shard with no room for proposals. M93's rule was not measured for false alarms, and the floods that found M60 were not measured again.
 - No tester has run the fixes of M81, M103, M106, M107, M110, M116, M120, M125, M126, the rest of M77, or the last mend of E22. Those of M8, M58, M67, M90 and M93 ran only under related faults. Testers found regressions in many other fixes, so expect some here.
 
-## Checks that the release still needs
+## Checks that are missing
 
 - **Tests that cover less than in 0.9.0,** by [a second reading](what-gave-way-in-0100.md). No test pays an approval from a backup of version 2. H14's test of reports and proposals runs only at level 7. Python's `wait` is not run on a key that left in a freeze under 0.9.0. The independent check passes an export that has no signed list, and leaves that to `quorate verify`.
 - **Checks that a [later reading](what-gave-way-in-0100.md#a-later-reading) found weaker.** The simulator demands a cause for the refusal of a founding with no stamp, but does not judge promise R for it. No test limits a lone rotation's time at level 7. The tests of old revocations do not compare the ledgers.
 - **Entries past the bounds that lack a test of both executions:** a node that cannot write its list of peers, a founding of an earlier release after a rollback to level 7, and a payer of 0.8.0 that already has its proof.
 - The changelog of 0.1.0 promises that its bench histories stay readable, and 0.10.0 has dropped their reader. Its changelog says so, but also that all stored data can still be read.
 - **First cases that need an adapted copy.** Three of the executor's now exit with 2, since Y12 refuses their backlog. Two more, those of E20, can no longer fail for the same reason. With an empty first run or `--from-start`, all five pass. E43's uncommitted entry passes if the leader logs a founding in place of an open.
-- A fixture of level 7, once its formats have settled.
-- On the last code: a full `audit/run`, 100,000 fresh seeds, and a tester's own record of clients under faults. The first passed at `f97a2681`, and its checks have since become stricter without a live run. Seven of its samples predate T1's hold, and should be recorded anew. A tester's 39 records at `f9b1e333`, of 1.09 million requests, broke only S, by M72. Eight more at `a406b8db` ended no hold early.
-- **All planted bugs.** Only 271 tests of 670 patches ran, at `f9b1e333` and without their unpatched runs. Eight survived, and seven of those have sharper tests now. Most of those in `shard`, `store`, `protocol`, `node` and the clients are left, as are most new ones. Run them on a quiet machine, and the tests of `quorate` last, since each `-p` builds its own dependencies.
-- A boot of 3,000 nodes, `quorate demo`, and the cost in storms and in overload. [That at the peak](../speed/what-the-fixes-of-090-cost.md) was measured before the latest fixes, and the manual's figures are still those of 0.8.0.
 - The tests in Python and TypeScript passed 20 times at `f9b1e333`. Many process tests that are newer have not been run 20 times, or seen to fail without their fix.
 - What is left of the [tests and documents that gave way](tests-that-gave-way.md).

@@ -220,6 +220,58 @@ The second counts no disk as lost, so it excuses nothing. Its trace also showed 
 
 Our first script for the slow clock passed with no cure. Its shard had seen the true time, which allows the window whatever a clock says later.
 
+## A late lock over distant zones
+
+Seed 2000000478 is the only one of the first 800 [with traps](seeds-with-traps.md) that fails, and it does so before any trap. A lock of 20 s is still shut after 40 s, in which its shard's leader was killed seven times.
+The zones are up to 200 ms apart, one frame in twenty is lost, and each crash is followed by two elections, since the shard returns to its leading zone. The judge allows 2 s for a crash, whatever the distance, and 6 s besides.
+
+**The judge is wrong, and the product keeps its promise.** We replayed the seed on the code that the traps were written on, with every slice of the lock's clock printed. It draws another schedule at `e0773231`, and passes there.
+
+| Where the 40 s went | In all | For each crash |
+|---|---:|---:|
+| Counted and logged | 19.1 s | |
+| From a crash until the next leader serves | 12.2 s | 1.6 to 1.8 s |
+| From the start of a handover's election until the leading zone serves again | 2.9 s | 0.4 s |
+| Served, but in the step that a crash cut short | 2.2 s | 0.3 s |
+| Served, but in the step that a handover cut short | 2.1 s | 0.3 s |
+| Before the first step, which counts nothing, and the rest | 1.5 s | |
+
+No slice was taken for an outage, so the lost frames never stopped the clock of a leader that served. The lock lacked 0.9 s, and promise L says that it runs only while its shard answers.
+A crash alone cost 2.06 s, which is about what the judge allows. But the judge takes a crash for one change of leader, and with a leading zone it is two. The second cost 5.0 s in all, and only the spare 6 s paid for that.
+
+We changed neither the judge nor the product, so a like seed can fail again. The judge should allow for each change of leader, by the farthest hop, as it does for other waits. A leader could also log its step before it hands over, which would gain only 0.3 s each time. A late lock pays nobody wrongly.
+
+## A deferral after two restores
+
+Seed 2100000296 was the only one of 300 that failed at `e0773231` with [the cure for stray replicas](../fleet/bugs/a-stray-replica-outlives-a-restart.md), and it fails alike without that cure. It was the judge's fault.
+The fleet was restored, closed proving, and was then restored again as releases before 0.4.0 did it. Such a fleet never closes proving, and rightly holds an approval. The judge expected a clear one, since it counted the first fleet's closing. The seed passes once `deferrals.rs` also asks whether the last restore drew an id, and the judge then still demands one exact clearance.
+
+With that change, one of 120 seeds that end in a restore failed, and it is **not traced.** In 2100000699, which also fails at `e0773231`, a new fleet of ten loses 5% of its frames and delays 20%. Two nodes are wiped, a leader is paused and one of its followers is destroyed, all within 4 s. That leader is still provisional at 14 s, so its shard has never served. It looks like the slow first sweep of 65007448.
+
+## The sweep of 0.10.0
+
+Of the 13,000 fresh seeds from 2000100000 to 2000112999 at `c86d8647`, 12,991 passed and nine failed. Each was replayed and traced.
+The aim was no wrong answer, and the run missed it: three seeds showed one bug that gave a vote a false time. It needs an entry that a release before 0.9.0 copied from another log, and it is mended. No seed lost data, and no node panicked.
+
+| Seeds | Whose fault | Cause | What became of it |
+|---|---|---|---|
+| 2000105341, 2000107336, 2000108576 | Product, a wrong answer | A replica with a foreign entry asked the other two for theirs. One was cut off. The other lagged by a term, and said that it could not tell. The asker was elected, and as a leader it counted that answer, so it believed its entry for good | Mended in `9c8a1d69`, with which all three pass. So do 2,000 runs of that stage alone, though at the sweep's rate only about two would have failed. The better evidence is `comparisons::a_new_leader_does_not_take…`, which fails without the cure |
+| None | Product, a wrong answer | Reading that code showed the same hole in a closed replica, which computes a lost checkpoint again. No seed draws that | Mended in `93db7d28`. `comparisons::nor_does_a_replica…` fails without the cure. [The reasons](../storage/comparing-old-entries.md#the-decisions-within-it) |
+| 2000102166 | Product, a copy that is never dropped | A shard lost three disks of five, and with them a move that had added two learners. Each learner takes the other's polls for a sign that it is needed, so neither asks to leave. Both nodes are ready. The judge noticed only because the audit of such a copy never ends, as in the next row | Open as V32, with `strays::two_learners…`, which also shows the way round. 0.9.0 counts polls in the same way |
+| 2000103027 | Product, an audit that never ends | A former learner rightly kept its copy, since the voters had lost that history. The audit reads only applied entries, and with no leader the copy never applies its last one. So `log/unvetted` stays. The judge's message says that a segment is withheld, but none is, and the node is ready | Open as V33, with no test. The audit could stop at what a replica that its shard has left has applied |
+| 2000102013 | Judge, and a needless look by the product | No roll was missing. A node crashed just after a rollover, and the segment before had been deleted. Recovery tried the next older one, from before a leap in the numbers, found that it did not lead to the new head, and had it inspected. The node was `damaged` for under 20 ms, and nothing needed repair | Not mended. The seed passes if the judge looks again after 160 ms. We did not keep that, since a repair in that time could hide a missing roll |
+| 2000105842 | Judge | "Founded again". A restore lost a committee, and its founding was rightly refused as `interrupted`. Its saved chain was then proved, by a request that timed out at the gate. The founding was sent again, and was answered as any retry is | Not mended. The judge should forget that a founding was absent once a proof of its chain has been sent |
+| 2000106200 | Judge | As in [the deferral after two restores](#a-deferral-after-two-restores) | It passes with that mend, which `c86d8647` lacks |
+| 2000108428 | Judge, traced in part | A lock of 2 s opened 5.2 s after its proposal was sent, where 4.4 s are allowed at any distance. The zones were up to 200 ms apart and a sync took 50 ms, so the approval alone was answered after 1.2 s. Without the flood beside it, it takes 5.0 s. We did not print the slices of its clock | Not mended. As [above](#a-late-lock-over-distant-zones), the judge should allow for the distance |
+
+In 2000108428, two nodes that had been removed from the fleet still took their finished move for unfinished 45 s later, and kept their copies. No judge objected, and we did not trace it.
+
+**After the cures.** Of the 7,000 fresh seeds from 2000150000 to 2000156999 at `93db7d28`, which has both cures, 6,999 passed and one failed. It was traced, and was no wrong answer. The next thousand were stopped part of the way with no failure, and are not counted.
+
+| Seed | Whose fault | Cause | What became of it |
+|---|---|---|---|
+| 2000152973 | Judge | "Founded again", though it ran once. A founding with no stamp was logged at 3.59 s, just before the shard's level rose, and on a shard that knew of no loss. A read at 3.74 s missed it, since it was not yet witnessed. The judge allows that only in generation 0, and this shard's number had risen when all its replicas restarted | Not mended. The judge should ask whether the generation follows a loss, and not whether its number is 0 |
+
 ## Three seeds of 0.4.0
 
 Of 100,000 seeds at `ea2da43`, three failed. That commit is not in the history, so for four releases we held that they could not be replayed, and that one may have been a wrong answer.

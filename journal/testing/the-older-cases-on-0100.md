@@ -1,10 +1,12 @@
 # The scripts that first showed each bug, run on level 8
 
-> Of the 79 scripts that first showed the bugs of 0.8.0, 75 exit with 0 at level 8, and one more does once its open has a reference. One shows a known issue, one ran only without its trigger, and one did not run. Twelve scripts for the bugs of 0.9.0 also exit with 0. None showed a loss, a wrong answer or a regression.
+> On the release candidate, 76 of the 77 scripts that ran for the bugs of 0.8.0 exit with 0, and the other shows a known issue. So do 16 of 17 for the bugs of 0.9.0, and the other does once it takes the check's mended damage. None showed a loss, a wrong answer or a regression.
 
 The scripts are throwaway programs that are kept outside this repository. Each starts real nodes in a network namespace of its own, and exits with 0 if the product behaves, with 1 if its bug shows, and with 2 if it broke itself. A model that wrote none of the cures ran copies of them, on a machine whose load was two to three times its cores.
 
-Everything ran on a test build of about `f6f49526`. Then 77 of the first cases and the scripts of V1, V7 and V8 ran on a later one: `433a200d` with an unlanded change to the congestion control of distant links. Both builds were taken ready-made, so their commits are inferred from their times. The Python client's core was that of `03d335b6`, and the TypeScript client was built about twenty minutes before the first binary.
+There were two rounds. [The last](#the-release-candidate) was on the release candidate, and the sections before it describe the first.
+
+In the first round, everything ran on a test build of about `f6f49526`. Then 77 of the first cases and the scripts of V1, V7 and V8 ran on a later one: `433a200d` with an unlanded change to the congestion control of distant links. Both builds were taken ready-made, so their commits are inferred from their times. The Python client's core was that of `03d335b6`, and the TypeScript client was built about twenty minutes before the first binary.
 
 ## The first cases of 0.8.0
 
@@ -81,8 +83,54 @@ All but the last follow a documented change. The first two were made before any 
 
 No script passes `--routine` or `--drop-logs`.
 
-## What was not reached
+## What the first round did not reach
 
+- The scripts of E10, E37 and V2 [have since run](the-last-cures-on-real-processes.md#the-older-scripts), and exit with 0.
 - V3 to V6, V9 and V10 have no such script. We found none for M13, M84, M85, M91, M96, M102, M104, M111, M112, T1, D2, B13, B23 or P1 by those names either. They rest on the repository's own tests, which were not run here.
 - The scripts of V11 to V14, V16, V18 and V30 did not run. Most need a quiet machine or a special build. Nor did the four other scripts of the custody study, which no row names, or the cases of releases before 0.8.0.
 - Only the scripts of V1, V7 and V8 were seen to fail on an older build. Some of the others need a race, and each ran at most a few times, so a pass is weak evidence for those.
+
+## The release candidate
+
+The scripts ran again on a release build of `c86d8647`, with Python and TypeScript clients that were built from nearly the same commit. At most five ran at a time, under the runner's limit of 600 s, on a machine whose load was about 85 on 32 cores.
+The copies were made afresh, with [the same adaptations](#the-adaptations). The scripts of V13 and V18 found committees by hand, so they were given the stamp too. Each script was judged by its first run on this build.
+
+| Scripts | Ran | Exit with 0 | The others |
+|---|---:|---:|---|
+| The first cases of 0.8.0 | 77 of 79 | 76 | `lost-founders-strand-a-growth` |
+| Those of the rows V1 to V31 | 17 of 20 | 16 | `damage-ends-a-node` |
+
+The twelve scripts of the first round exit with 0 again. Five more ran for the first time:
+
+| Row | Script | Result |
+|---|---|---|
+| V11 | `storm`, at a twentieth of its size | 0, but it only measures. All 375 rotations were timed, with a p99 of 97 ms |
+| V13 | `stops dead` | 0. After the power cut, all 20 committees decided and rotated |
+| V14 | `cold_index_caps_opens` | 0. The shard took 7,996 of 8,000 opens a second |
+| V18 | `regions-beside-the-floor --phases loseB` | 0. That phase has no verdict of its own, but no node called itself slow. There were 8 elections when the region was cut off, and 8 when it returned and took back its 8 leaders |
+| V30 | `damage-ends-a-node` | 1 as it stands, and 0 with the check's present damage |
+
+### The exceptions
+
+- **`lost-founders-strand-a-growth`** exits with 1. It is still the known issue E42, and the status names the restore.
+- **`damage-ends-a-node`** has its own copy of the damage that the independent check used to do. That damage can spoil both copies of a record, and [the cure was to the check](bugs/v30-the-checks-damage-was-past-repair.md). The node ended in 12 of 300 starts, and in 14 of 300 on 0.9.0, each time saying that neither a segment nor its twin had a batch. With `quorate_audit.damage` in its place, none of 300 starts ended, and none of 100 did with the twins spared.
+- **`record/rig`** exits with 1 for the same two reasons as before. Its judge predates holds, and in `lossy` its operator never runs `--accept-empty`. The successor's judge finds nothing in its four records but that wait.
+- **Five scripts did not run.** Those of E10, V2 and V16 need another build, that of E37 needs a Kubernetes control plane, and that of V12 judges speed under overload. The first, second and fourth [had passed on an earlier build](the-last-cures-on-real-processes.md#the-older-scripts).
+
+The successor, `stress/rig`, found no breach with seed 1:
+
+| Plan | Requests | Faults and operations | Judgements |
+|---|---:|---:|---:|
+| `calm` | 17,220 | 1 | 209,220 |
+| `five` | 25,926 | 36 | 268,526 |
+| `zones` | 20,123 | 35 | 199,245 |
+| `lossy` | 25,374 | 33 | 235,441 |
+| `restore` | 21,833 | 26 | 158,517 |
+| `clocks` | 21,761 | 39 | 203,169 |
+
+Its runner still exits with 2, because the judge again missed one of its 39 planted lies in four tries: "an approval is held for no cause". In the old rig's `calm` record it caught that lie at once. The rule excuses any approval that a hold may cover, so these runs say little about needless holds.
+
+### The known issues and their tests
+
+The page has 34 rows. Each of the 22 that link to a test links to a file with a test that expects to fail with that row's id. The code has 23 such tests, since M108 has two, and each has its row. So the page needed no change.
+The [table of ids](known-issues-by-id.md) lacked two rows that have no id, on the shelf and on lossy links, and now has them. Twelve rows have no test.

@@ -139,7 +139,7 @@ A fix that needs level 7 leaves the bug in a fleet that has not finished its upg
 | C7: a detached child pays on | Open | E46 fixed most. `so_does_one_that_sets_a_lower_limit` |
 | T4: a restart cancels a revocation | Fixed | M32 holds the approvals |
 | A thief is paid while a recovery waits | Open | M32 fixed the rest. `a_thief_who_has_the_rotation_quorum_cannot_pardon_himself` |
-| N1 to N3: payers of 0.3.0 pay a thief | Limit | They send no request first. The [upgrade](../../docs/operations.md#from-070-or-earlier) has the step |
+| N1 to N3: payers of 0.3.0 pay a thief | Limit | They send no request first. The [upgrade](../../docs/operations.md#from-080-or-earlier) has the step |
 | C8: refused events stop a watch | Fixed | E24, `an_alarm_arrives_though_the_queue_is_full_of_openings_that_are_not_taken` |
 | W2, W3, W6: a stranger's invitations delay an alarm | Open | `a_strangers_many_committees_keep_no_real_invitation_waiting` |
 | P33: a life of 1 ms ends all rotation | Fixed | E35, `no_life_is_set_that_leaves_no_time_to_rotate_and_a_stored_one_is_kept` |

@@ -173,3 +173,65 @@ A model that wrote none of the changes below checked each.
 | The deaf replica's script plays 20 seeds | Stricter |
 | A backlog in the client holds up no governance | Stricter. The proposal must now be sent at once, and a second test has the converse |
 | The simulator's allowance for a wait counts the farthest hop | Accepted. It is unchanged for every scenario with no distance, and only new scenarios have any |
+
+## The last reading
+
+A further model, which wrote none of these, read each change in the history. It ran none of the tests, but [tried several of the cures](the-last-cures-on-real-processes.md). No test was loosened to hide a failure. One section of the promises claims more than it proves.
+
+### Tests
+
+| Change | Verdict |
+|---|---|
+| The thief's new workload (`a29f7bc5`) | Justified, and stricter on the whole. It takes two of its draws from older steps, all 14 old cases must still be met, and so must three new ones. A revoked key's vote is now judged, and each raise must be higher than the last. The fixed cap on a fee became the live policy's, which is the documented change, and the judge charges the difference to the windows. **One count is lenient:** a reservation is counted with the lower of the two fees, so a gate that reserved too little under the loose policy would be caught only when it signs |
+| M96's tests (`2222d94b`, `37389759`) | Stricter. The pair that demanded no hold now demands one, and the random stories lost their excuse for a lost history. The rest is new, and includes two cases that must not be held |
+| The keeper's lock test, when it began to wait for the keeper's death | Justified. The wait sets the scene, since a guard that finds the child rightly ends it. In my runs the order of the kills likewise decided whether the child lived |
+| Its split (`49146b39`) | Justified, and as strict where the feature `outside-tools` is on. The refusal and its words are unchanged. The start after the child has ended moved into a container, and now also covers closed files. **But it no longer holds outside one:** on a busy machine strangers kept the executor out in three of six tries, where the lock alone let it start. The executor's manual says so |
+| B11's two executions (`2d749652`) | Accepted. The test builds both, shows that the batch was written in the second, and compares every file. The first is a plain power cut, so the store must open |
+| B13's test (`32ec8ce2`) | Justified. The old one removed the labels after the damage, which no cure could pass. The cuts and the demands are the same. **It now gives the cure 200 s first,** so it does not cover the time before the scrubber arrives, which [its entry](../storage/labelling-old-segments.md) admits. The same schedule on real processes fails on 0.9.0 and passes now |
+| The tests' relay passes headers on (`a3a4492f`) | Justified, and no assertion changed. Without them the node took every client behind it for an old one. It passes them only on `Exchange` |
+| The independent check's deferred votes (`ff57d4c8`) | Stricter, with a lie that breaks it. It is still a little wide, since any proposal to revoke the key excuses a deferral, even one that has failed |
+| The refusal of a founding with no stamp (`ff57d4c8`) | Stricter, and still only partly mended. One machine at level 8, or any earlier wipe, excuses the refusal for the rest of a run |
+| The flood of polls (`ff57d4c8`) | As strict as in 0.9.0 again. One test demands exactly 200,000 polls on node 0, and the other keeps the copies |
+| The test of 300 seeds (`ff57d4c8`) | The same 325 seeds must pass, and every further one too. **It demands less of them:** any listed event may now be met as late as seed 3,000, where only a rebuild could. So an event that became ten times rarer would pass unnoticed. That is justified, since every change shifts the seeds. The later changes of that morning only add to the list |
+| J27's test (`a01c649f`) | As strict. Only the expectation of a failure and the words of its message went. It has no limit on memory, so the remaining case is not in it |
+
+### A container that outlives its executor
+
+The next executor truly cannot tell the two executions apart. The record is the same, every lock is free, and it sees no process of the old container. The test runs both, but does not compare their files.
+
+- **It is past the bounds by a choice, and not for every design.** The pair assumes that the second execution can happen. A namespace of process ids for each try would rule it out wherever one is allowed, and [we once took that as reason](../clients/when-a-keeper-is-killed.md#what-is-left) to keep the row. Where none is allowed, as in Docker by default, the argument holds. The promises also choose to pay in this doubt, where other pairs choose to hold.
+- **As first written it was wrong about another machine.** It said that the guard must be killed too, but another boot id cleared the guard's note. I showed that on real processes, and `6c7452ae` has made the code match the section.
+
+### A repeated backup reads back only a share
+
+I accept it. Every byte is still checked when it is copied, a backup of up to 1.3 TiB that runs daily is still read whole, and each file has its turn. The old way would have taken 22 hours after a year, so nobody would have kept it up.
+It is narrower all the same. Exit code 0 used to mean that the whole backup was sound at that moment, and a rotten file is now mended only if the fleet lasts until its turn. The manual and the changelog both say so. Two things would be better:
+
+- The command should say how much it read back, and how long ago the oldest file was read.
+- A failure to save the place is ignored. Every later backup would then read the same files, and the 25 days would have no bound. It should at least warn.
+
+## The test of a surge
+
+In `5d7dbb3a`, `a_hiccup_refuses_nothing_of_a_steady_load_but_stops_a_surge` came to ask for two thirds of a surge to be refused over 400 ms, and not over 200. A model that did not write that change checked it.
+
+**It gave way, and is mended.** The share hides what matters to users, which is how many opens get in before the door shuts, since their votes are yet to come. Once it is shut, every further open is refused. So twice the time allowed twice as many in: 4,000, where the old test allowed 2,000.
+The final rules have less headroom on a quiet machine than that commit's, and they pass the old assertion. So it is back, unchanged.
+
+We counted the opens that are taken of that surge, which is 30 a millisecond after a steady 5.
+
+| The node's calm waits | Before the surge | At `0016b15f` | At `e0773231` |
+|---|---|---:|---:|
+| 1 ms | A hiccup of 400 ms, as in the test | 886 | 1,919 |
+| 1 ms | No hiccup | 2,584 | 1,936 |
+| 10 ms | A hiccup of 400 ms | 886 | 4,401 |
+| 10 ms | No hiccup | 2,584 | 9,130 |
+
+The change to the product is justified. The old 886 came from a ceiling that fell during a mere hiccup, which was the bug, and with no hiccup a quiet node now stops a surge sooner.
+But **a crowded machine lets a surge in for 300 ms,** and so takes three and a half times as much of it. That is the price of its patience, and this test does not cover it. Only the fluid model bounds it, by a worst wait of 1.5 s.
+
+## A test that looked at the disk too early
+
+`last_copy::a_replica_that_the_shard_has_left_is_set_aside_if…` failed in the release's CI, and does so on every run. It polls every 10 ms until a node has dropped its replica, and then at once looked for the files that were set aside. After a shift in the schedule, that poll fell in the very millisecond of the drop, before the disk had run the job.
+A trace showed that the node did right: all three voters said that they had lost its entries, and it staged the setting aside before the drop. The test now lets the disk work for a second before it looks. Its faults, seed and assertion are the same.
+
+In the same run, a test of the page waited two minutes for its first form. Its server had died with `EADDRINUSE`, since the files of tests run side by side, and each found its ports free some time before it bound them. Each now claims its block of ports for as long as it runs.

@@ -1,64 +1,68 @@
-# What is left for 0.10.0
+# What is left after 0.10.0
 
 > Where the main job, the losses, payments, the shelf and the tidying stand against their goals, and what to do next, in order.
 
-The [known issues](../../docs/known-issues.md) and the [open finds](open-finds.md) have single bugs. [The figures](../speed/the-figures-of-0100.md) have every quiet run. All testers and fixers were models.
+The [known issues](../../docs/known-issues.md) and the [open finds](open-finds.md) have single bugs. [The figures](../speed/the-figures-of-0100.md#each-goal-and-its-result) have every quiet run, and [one table](../speed/where-the-time-goes.md) shows where the time of 3,000 nodes goes. All testers and fixers were models. Level 8 is closed, and has its fixtures.
+
+## What is worse than in 0.9.0
+
+| What | By how much | Next step |
+|---|---|---|
+| [3,000 nodes on one machine](../speed/the-figures-of-0100.md#3000-nodes-on-one-machine-are-slower-than-in-090) | The founding takes 68 s in place of 27, and the pileup's votes wait 7 to 20 s in place of 4 | The cause is not traced, but a witness syncs twice as often in a founding. Count those syncs by their kind |
+| Calm rotations | About 40 ms in place of 24 at the p99 on five nodes, and twice as long on 3,000 | A rotation takes [three waves](../speed/what-a-calm-rotation-waits-for.md) where it took one |
+| The median vote at the peak, and most tails | About 1 ms, and up to 7 | That is the price of the beat of 8 ms |
+| Expiries and withdrawals in a fleet of 576 nodes or more | About 190 ms at the gate | That is the price of [slow turns](../fleet/slow-turns.md), which leave the fleet's CPU where 0.9.0 had it |
 
 ## The main job
 
 | Goal | State | Next step |
 |---|---|---|
-| The peak at 1.4 times 0.9.0, with no longer a median | **Missed,** at 1.12 times. Nearly all the gain is [the beat of 8 ms](../speed/sealing-on-the-clocks.md), which lengthens the median. [The path of a vote](../speed/one-path-for-a-vote.md) and [notices](../speed/notices-receipts-and-writes.md) gave a few percent | A beat of 12 ms gave 1.23 times, at a median of 22 ms. Untried are replies, the log's writer, checkpoints, fat LTO and the optimised build. A p99 of 248 ms in one quiet run is untraced |
-| With signers, every p99 under 50 ms | **Missed,** and the longer beat adds to it | `93b6800f` shortens the waits of streams and feeds, and has never been timed. The thread `disk-lookup` took 23 s of a run's CPU, which nobody has explained |
-| 60 nodes under 20 ms, for no more CPU | The median fell from 35 ms to about 20, but for more CPU | `2153abb7` cut the simulated frames, and showed no gain on real processes |
-| No load is slower | **Calm rotations are.** Their p99 rose from 24 to 42 ms at the peak, and from 37 to 90 with signers | Separate the longer beat, the second wave and the seal. The other files of `workloads/` have not been timed |
-| Rotations in a storm under 250 ms | **Missed,** at 1.5 s where 0.9.0 took 4.9, though [signatures have left the loop](../speed/signatures-off-the-loop.md). The loop is still over 90% busy, with a flat profile | The leader finds each vote's proposal about eight times. Seats, batches and tallies are not built, on an estimate from a busy machine |
-| Bystanders do not wait for the fleet | [Seals](../fleet/seals.md) are built. The gain is shown in the simulator and with slowed disks | Give seals a metric, and the independent check a load that meets them. Model S, T and the dates. Spread the syncs on a shared disk |
-| 3,000 nodes, on one machine and on many | **Not run** on level 8, and neither are five separate machines | Write the question in the journal first. `docs/scale.md` still has older figures |
-| Regions | [Leading zones](../fleet/leading-zones.md) and [found commits](../consensus/followers-find-the-commit.md) are built, and halve a vote's wait | [A read that crosses once](../consensus/reads-that-cross-once.md) is only designed. A lost leading region holds a request for 2.5 s. [Lossy links](../fleet/lossy-links.md) need BBR, and are not measured at 5,000 decisions a second |
-| Overload | [A ceiling on opens](../serving/a-ceiling-on-opens.md) has replaced the pacer. Almost nothing expires, but waits are not normal within 3 s on every layout | **One calm peak on a busy machine refused 12% of its opens,** though none of three quiet peaks refused any. In one run on a noisy host, waits were still high 20 s after an overload. A surge is judged by one sample of the wait, which [also refused an idle node's foundings](../serving/a-ceiling-on-opens.md#an-idle-node-refused-a-batch-of-foundings) |
-| Dead nodes | [They are excused](../fleet/excusing-the-dead.md), and [`fleet recover`](../fleet/one-command-to-recover.md) is built | Not begun: a node that refills itself, V23, the stalls K3, M94, M128, M86, M63 and J27, the memento, and the worst second after a leader fails at the peak |
+| The peak at 1.4 times 0.9.0, and 1.7 optimised | **Missed,** at 1.16, and 1.16 to 1.23 optimised. Fat LTO gave no clear gain. A beat of 12 ms gave 1.23, at a median of 22 ms | Untried are replies, the log's writer and checkpoints. The leader's `RefCell`s are still in the replicated state |
+| With signers, 1.4 times and every p99 under 50 ms | **Missed,** at 1.06 to 1.20. Shorter waits of streams cost more CPU than they saved time | |
+| The same gain on five separate machines | **Not shown.** [Noisy hosts](../fleet/many-machines-again.md) gave 0.96 to 1.18, and neither build carried the full rate with signers | |
+| 60 nodes under 20 ms, for no more CPU | **Narrowly missed** | |
+| A storm on five nodes | **Missed.** Rotations take about 2 s where the goal is 0.25, and [the loops are full](../speed/what-holds-a-storm-back.md) | Smaller answers, and votes in batches, are only estimated |
+| 3,000 nodes on many machines | **Missed.** The peak takes 87 cores at a p99 of 140 to 200 ms, and a storm holds writes for seconds. No answer was wrong in [35 runs](../fleet/many-machines-again.md) | [What stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way). A storm's repeated sending is only partly traced |
+| Seals | [They are built](../fleet/seals.md), and the independent check meets them | Model S, T and the dates. Spread the syncs on a shared disk |
+| Regions | Met from the leading zone, and on lossy links, in one run each. A read from the second region and the loss of a region **miss** | [A read that crosses once](../consensus/reads-that-cross-once.md) is only designed |
+| Overload | Under 0.1% expire. **Votes wait 1 to 2.4 s, and waits are normal after 4 to 5 s,** where the goals are 1 and 3 | It is not shown that [the ceiling](../serving/a-stall-is-no-overload.md) never refuses what 0.9.0 carried. Several credentials and one core are not measured |
+| Dead nodes | [They are excused](../fleet/excusing-the-dead.md), and [`fleet recover`](../fleet/one-command-to-recover.md) is built | Not begun: a node that refills itself, and the memento. [Five stalls stay](../fleet/five-stalls-that-stay.md) |
 | The libraries | A feed clears over 10,000 approvals a second [only in batches](../clients/one-read-for-a-batch.md), and not in TypeScript | Python and TypeScript are not shown to open at half of Rust's rate |
 
-The leader's `RefCell`s are still in the replicated state.
+The figures end with a list of [what was not measured](../speed/the-figures-of-0100.md#not-measured).
 
 ## Losses and wrong answers
 
-None is known within the promises' bounds. D2, M96, T14, B23, M13's lost logs, V10's vetoes and the old payer beside a reason were mended before any change for speed was landed.
-These were moved or narrowed and **not cured,** as [the second reading](what-gave-way-in-0100.md#after-that-reading) says:
+None is known within the promises' bounds. The last checks found three wrong answers in this release's own cures, and each is mended with a test: [two payments beside a live child](the-last-cures-on-real-processes.md), and [a foreign entry that was believed](open-seeds.md#the-sweep-of-0100).
+These cases were moved past the bounds or narrowed, and **not cured,** as [the second reading](what-gave-way-in-0100.md#after-that-reading) says:
 
 | | What remains |
 |---|---|
 | M13, a busy shard | It can lose the last second before a fork, which 0.9.0 kept. It is past the bounds by a bound on cost, and not by two equal executions |
 | M13 at level 7, T1, M96 before 0.8.0, and B23 with no true copy running | Each is past the bounds, with its executions in a test |
 | V31 | No design can end it, but [one could narrow it](../consensus/a-copy-that-wins.md#what-is-not-proved) |
-| C7 | A detached child can still pay beside the next try, if its keeper and the executor are both killed. **That is not past the bounds, and has no test.** A PID namespace would cure it |
+| C7 | A child can pay beside the next try if its executor, keeper and guard are all killed, their container lives on, and the next executor starts in another. That is past the bounds by choice: to ask for an operator after every killed container would end it, and so would a PID namespace where one is allowed |
 
-Before their issue can be closed:
+Two more are in the [open finds](open-finds.md), and neither has a test. One `executor --once` exited with 0 in place of reporting a gap, and 996 runs did not repeat that. By reading, a closed replica can still believe a foreign entry if every peer lags.
 
-- [Of the older cases](the-older-cases-on-0100.md), 75 of 79 exit 0 and two more are explained. The scripts of E10, E37 and V2 need other builds or tools, and have not run.
-- No outsider has tried D2's own case (resumed memory), B13, B23, M96, C7 or E33 on real processes. [Six other cures](six-cures-on-real-processes.md) held.
-- No random seed plants a foreign entry, notices a revoked key's vote that counts at once, or draws the verdict `mixed`.
-- `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` approved 99.95% before the changes for speed, and needs a quiet run on this code.
+No real process has met B23's foreign entry, and the seeds draw its comparison without salvages or restores.
 
 ## Payments and the shelf
 
-- [An outsider redid the 200 vaults](two-hundred-vaults.md), and the gate's rate and the slow key meet their goals. V27 has not been tried in a browser by an outsider. Vouchers have no test vector, and no verifier in Python or TypeScript. No second reader has seen the thief test's new workload.
-- **The shelf misses its goal badly at the peak.** In one pair of runs with references and a window of 10 s it cost 37% more CPU, and opens waited 17 s. Nobody has traced that. [Its trial](the-shelf-on-real-processes.md) found no wrong answer. The Helm chart has no setting for it.
-- [The walls of age](../storage/costs-that-grew-with-age.md) that remain: a cold index takes 5,700 to 6,400 of 8,000 opens a second (V14), a restart after a year takes 11 times as long, a backup with nothing new lists every file, a decision takes more bytes at 500 a second, and old nodes under load gave back 38% of their disks where the goal is 40%.
+- The gate's goals are met, and [an outsider redid the 200 vaults](two-hundred-vaults.md). Vouchers have test vectors, but no verifier in Python or TypeScript. The page keeps two raw messages.
+- **The shelf misses its goal at the peak,** with 6 to 10% more CPU and a p99 that is 20 ms longer. [Packing from memory](../speed/the-shelf-at-the-peak.md) is not built.
+- [The walls of age](../storage/costs-that-grew-with-age.md) that remain: a restart after a year takes 11 times as long, a backup with nothing new lists every file, a decision takes more bytes at 500 a second, and old nodes under load gave back 38% of their disks where the goal is 40%. A cold index now makes half as many reads (V14), which is not timed.
 
-## Tidying and the release
+## Tidying
 
-- Not begun: `legacy/`, the split of `Host`, one function for a majority, `prometheus-client`, and the field's words in the code.
-- The manual has a tutorial, a picture, and a runbook and known issues by symptom. The other pages are still compressed, and the README's and `docs/scale.md`'s figures are of older releases. [A newcomer](a-newcomer-and-three-incidents.md) found three misleading messages of `fleet status` and `fleet recover`, which are not mended. Nobody has followed a vote and a rotation through the code.
-- The version, the fixtures of level 8 and the release itself are to do.
+- [`legacy/`](../storage/the-legacy-module.md), one majority and `prometheus-client` are done. `Host` is grouped, but most functions still take all of it.
+- The code keeps its coined words, and [a newcomer's walk](a-walk-through-the-code.md) lists the misleading names. `V1` and `V2` still name frozen layouts outside `legacy/`.
 
-## Checks that have not been made
+## The last checks, and what they lack
 
-- A full `audit/run`, and 100,000 fresh seeds. The 600 from 927000000 pass at `bbb3babc`.
-- All planted bugs together, which last ran at `960d6e64`. Those of D2 and M96 have never run, and no seed catches `roll-deleted-early`. Only schedules catch two of the excuses' and four of the seals'.
-- Only its author has attacked the reads that now wait for their batch's clocks. The trial of seals, found commits and excuses [may have met few seals](seals-and-excuses-on-real-processes.md#what-this-does-not-show). No outsider has tried leading zones or the ceiling on opens.
-- No second reader has seen B11's two executions, the change to B13's test, or the tests' relay, which passes the client's headers on.
-- A repeated backup rereads only part of the earlier one, so rot in 36 TB can hide for 25 days. That is narrower than in 0.9.0, and needs a second opinion.
-- The new process tests of V20 and V24 in Python and TypeScript have not run 20 times.
-- `a_starved_fleet_only_slows_down` sits exactly at its limit of eight elections. Three scripts of the simulator pass only with their own seed.
+- [The independent check](the-last-check-of-0100.md), [the older cases](the-older-cases-on-0100.md), [the planted bugs](bugs-planted-in-the-source.md#the-run-for-0100), the Debian package and `cargo install --git` ran on `c86d8647`. Two fixes of the comparison of old entries came after it.
+- **`audit/run` found no wrong answer, but exited with 1 in all four runs,** since waits ran out on a very busy machine. Run it on a quiet one.
+- **[The sweep](open-seeds.md#the-sweep-of-0100) has 20,000 of the 100,000 seeds that it should have, and 7,000 on the last code.** A seed now takes 2 s of a core, so the whole needs 55 core-hours. It found a wrong answer, so the rest may well find more. Three faults of its judges are not mended.
+- Over a dozen known issues have no test.
+- [npm's advisories](advisories.md) could not be checked, and Python's only up to 2024.
+- The new process tests of V20 and V24 in Python and TypeScript have not run 20 times. Three scripts of the simulator pass only with their own seed.

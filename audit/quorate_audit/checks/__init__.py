@@ -3,6 +3,8 @@
 from dataclasses import replace
 
 from ..record import (
+    FOUNDED_PREFIX,
+    HELD_PREFIX,
     LOCKED_PREFIX,
     NAME_PREFIX,
     REFERENCED_PREFIX,
@@ -23,20 +25,27 @@ from . import (
     epochs,
     feed,
     finality,
+    fleet,
+    foundings,
     holds,
     inboxes,
     locks,
     operations,
+    overloads,
     programs,
+    recorded_holds,
     references,
     refusals,
     replies,
     reports,
+    seals,
     streams,
     watches,
 )
 from .history import History
 from .rules import Findings, Rule
+
+_JUDGED_APART = (LOCKED_PREFIX, REFERENCED_PREFIX, REPORTED_PREFIX, HELD_PREFIX, FOUNDED_PREFIX)
 
 
 def check(record: Record, findings: Findings) -> None:
@@ -44,6 +53,9 @@ def check(record: Record, findings: Findings) -> None:
     references.check(record, findings)
     reports.check(record, findings)
     operations.check(record, findings)
+    fleet.check(record, findings)
+    foundings.check(record, findings)
+    recorded_holds.check(record, findings)
     access.check(record, findings)
     crowding.check(record, findings)
     record = replace(record, calls=list(filter(_is_of_the_load, record.calls)))
@@ -57,6 +69,8 @@ def check(record: Record, findings: Findings) -> None:
     alarms.check(history, findings)
     clearances.check(history, findings)
     attestations.check(history, findings)
+    overloads.check(history, findings)
+    seals.check(history, findings)
     for wait in record.waits:
         findings.expect(Rule.SERVICE, wait.happened, wait)
     findings.close_record(record.faults)
@@ -67,7 +81,7 @@ def _is_of_the_load(call: Call) -> bool:
     if call.credential:
         let_in = call.refusal not in ("forbidden", "limit_reached")
         return let_in and call.kind in WRITES and call.committee.startswith(NAME_PREFIX)
-    return not call.committee.startswith((LOCKED_PREFIX, REFERENCED_PREFIX, REPORTED_PREFIX))
+    return not call.committee.startswith(_JUDGED_APART)
 
 
 def _until_forks(record: Record) -> Record:

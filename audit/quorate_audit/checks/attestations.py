@@ -8,6 +8,8 @@ from .history import History
 from .revocations import Revocations
 from .rules import Findings, Rule
 
+CANNOT_TELL = 2
+
 
 def check(history: History, findings: Findings) -> None:
     revocations, trust = Revocations(history), history.record.trust
@@ -21,3 +23,5 @@ def check(history: History, findings: Findings) -> None:
             live = history.epoch(each["committee"], each["epoch"])
             if live and revocations.must_hold(live, call.sent, call.received):
                 findings.expect(Rule.HELD_IN_READ, each["hold"] != 0, call)
+            if live and each["hold"] not in (0, CANNOT_TELL):
+                findings.expect(Rule.HOLD_CAUSED, revocations.may_hold(live, call.received), call)

@@ -39,15 +39,17 @@ def check(history: History, findings: Findings) -> None:
         for vote in item.votes:
             if vote.settled and vote.request["choice"] != "withdraw":
                 _check_vote(history, findings, item, judge, vote)
+            elif vote.settled and vote.refusal not in _NOT_ABOUT_THE_VOTER:
+                may_stop = vote.request["voter"] in history.withdrawers(item)
+                ends = vote.done and vote.reply["outcome"] in ("withdrawn", "interrupted")
+                findings.expect(Rule.STOP, ends if may_stop else not vote.done, vote)
 
 
 def _adds_up(history: History, item: Item, judge: Json, claim: ItemClaim) -> bool:
     call, tally = claim.call, claim.tally
     if claim.outcome == "expired" and not history.is_due(item, "deadline_ms", call):
         return False
-    if claim.outcome == "withdrawn" and not item.may_have_voted(
-        item.body["opener"], "withdraw", call
-    ):
+    if claim.outcome == "withdrawn" and not history.may_be_withdrawn(item, call):
         return False
     jury = Jury(judge, item.body)
     if claim.votes is not None:

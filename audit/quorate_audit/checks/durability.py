@@ -2,9 +2,11 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from ..jury import Jury
 from ..record import Call
+from ..wire import without_nulls
 from .claims import ItemClaim
 from .history import History, Item, precedes
 from .rules import Findings, Rule
@@ -24,6 +26,7 @@ def check(history: History, findings: Findings) -> None:
                     votes[key, "reject"][0], calls[0]
                 )
                 findings.expect(Rule.VOTE_KEPT, undone, other, calls[0])
+        _check_certificates(history, findings, item)
         for claim in item.claims:
             if claim.outcome == "dropped":
                 _check_dropped(history, findings, item, claim.call)
@@ -32,6 +35,19 @@ def check(history: History, findings: Findings) -> None:
             if claim.current and not _is_overtaken(item, claim):
                 _check_votes_kept(history, findings, item, claim, votes)
     _check_lists(history, findings)
+
+
+def _check_certificates(history: History, findings: Findings, item: Item) -> None:
+    def content(call: Call) -> list[object]:
+        fields = ("open", "opened_ms", "outcome", "approvals", "rejections", "withdrawal")
+        return [without_nulls(call.reply.get(field)) for field in fields]
+
+    proofs = [
+        claim for claim in item.claims if claim.call.kind == "certificate" and claim.is_ending
+    ]
+    for earlier, later in pairwise(claim.call for claim in proofs):
+        if not (history.may_be_undone(earlier, later) or history.may_be_undone(later, earlier)):
+            findings.expect(Rule.SHELVED, content(earlier) == content(later), later, earlier)
 
 
 def _is_overtaken(item: Item, claim: ItemClaim) -> bool:

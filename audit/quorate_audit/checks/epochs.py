@@ -87,8 +87,22 @@ def _is_justified(history: History, item: Item, claim: ItemClaim) -> bool:
         "executed": passes,
         "rejected": fails,
         "withdrawn": item.may_have_voted(item.body["proposer"], "withdraw", call),
+        "barred": passes and _may_overtake_a_revocation(history, item, call),
         "expired": history.is_due(item, "deadline_ms", call),
     }.get(claim.outcome, claim.outcome in ("stale", "interrupted"))
+
+
+def _may_overtake_a_revocation(history: History, item: Item, call: Call) -> bool:
+    """Whether it changes the policy while a rival, which revokes a key that it does not, waits."""
+    proposed, parent = item.body["next"], history.parent(item)
+    return proposed["config"].get("policy") != parent["config"].get("policy") and any(
+        rival.body["next"]["parent"] == proposed["parent"]
+        and set(wire.revoked(rival.body["next"])) - set(wire.revoked(proposed))
+        and history.has_to_wait(rival)
+        and proofs.has_old_quorum(parent, rival.voted("approve", call), rival.body["proposer"])
+        for rival in history.items_of[item.committee]
+        if not rival.is_decision
+    )
 
 
 def _check_proposal(history: History, findings: Findings, item: Item, link: Call | None) -> None:

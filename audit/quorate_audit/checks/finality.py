@@ -80,8 +80,7 @@ def _may_end_interrupted(history: History, item: Item, claim: ItemClaim) -> bool
         return True
     soon_s = ABOUT_TO_EXPIRE_S_PER_SHARD * history.record.trust.shards
     return bool(upsets) and (
-        item.may_have_voted(wire.author(item.body), "withdraw", call)
-        or history.is_due(item, "deadline_ms", call, soon_s)
+        history.may_be_withdrawn(item, call) or history.is_due(item, "deadline_ms", call, soon_s)
     )
 
 

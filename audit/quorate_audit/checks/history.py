@@ -125,6 +125,15 @@ class History:
     def parent(self, proposal: Item) -> Json:
         return self.signed[proposal.body["next"]["parent"]]
 
+    def withdrawers(self, item: Item) -> set[str]:
+        """Its author, and for a decision the stoppers of the epoch that it captured."""
+        numbers = (claim.judge_number for claim in item.claims if claim.judge_number)
+        judge = self.epoch(item.committee, next(numbers, None)) if item.is_decision else None
+        return {wire.author(item.body), *(wire.stoppers(judge) if judge else ())}
+
+    def may_be_withdrawn(self, item: Item, by: Call) -> bool:
+        return any(item.may_have_voted(key, "withdraw", by) for key in self.withdrawers(item))
+
     def has_to_wait(self, item: Item) -> bool:
         return not item.is_decision and proofs.delay_ms(self.parent(item), item.body) > 0
 

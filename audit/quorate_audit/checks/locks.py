@@ -41,6 +41,7 @@ def _check_proposal(
     vetoed = _vetoes_suffice(parent, [vote for vote in votes if vote.done])
     vetoed = vetoed or any(outcome == "vetoed" for _, outcome in shown)
     waited = next((call for call, _ in shown if _shows_it_waiting(call)), None)
+    edits_the_policy = proposal["next"]["config"].get("policy") != parent["config"].get("policy")
     for call, outcome in shown:
         if outcome == "executed":
             findings.expect(Rule.LOCK_DELAY, ripe <= call.received, call)
@@ -49,6 +50,8 @@ def _check_proposal(
             "executed": not vetoed,
             "vetoed": _vetoes_suffice(parent, [v for v in sent if v.sent < call.received]),
             "stale": not call.committee.startswith(LOCKED_PREFIX),  # Those have no rivals.
+            # P3 asks for the waiting revocation that bars it.
+            "barred": not waited or edits_the_policy,
             "interrupted": any(
                 calls[0].sent < upset.end and upset.start < call.received for upset in record.upsets
             ),

@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from itertools import combinations
 
+from .. import wire
 from ..record import REFERENCED_PREFIX, Call, Record
 from .history import History
 from .replies import check_form
@@ -61,6 +62,7 @@ def check(record: Record, findings: Findings) -> None:
     for call in calls:
         if (about := opens.get(given_id(call) or call.item)) and (shown := _outcome_in(call)):
             about.shown.append((call, shown))
+    _mark_stops(opens, calls)
     judge = _Judge(History(replace(record, calls=[])), findings)
     for rivals in by_reference.values():
         for first, second in combinations([each for each in rivals.values() if each.shown], 2):
@@ -71,6 +73,24 @@ def check(record: Record, findings: Findings) -> None:
         if call.kind == "reference" and call.settled:
             judge.check_read(call, by_reference[call.committee, call.request["reference"]])
     _check_holds(judge.history, findings, calls)
+
+
+def _mark_stops(opens: dict[str, _Open], calls: list[Call]) -> None:
+    """A decision that only a stopper can have withdrawn keeps its reference."""
+    enders: defaultdict[str, set[str]] = defaultdict(set)
+    for call in calls:
+        if call.kind == "vote" and call.request["choice"] == "withdraw" and not call.refusal:
+            enders[call.item].add(call.request["voter"])
+    stoppers = {
+        key
+        for call in calls
+        if call.kind == "found"
+        for key in wire.stoppers(wire.epoch_of_link(call.request))
+    }
+    for item, keys in enders.items():
+        signed = opens[item]
+        if keys & stoppers and signed.attempts[0].request["body"]["opener"] not in keys:
+            signed.shown = [(by, "stopped" if it == "withdrawn" else it) for by, it in signed.shown]
 
 
 def _check_holds(history: History, findings: Findings, calls: list[Call]) -> None:

@@ -10,8 +10,6 @@ from ..record import Call
 from ..wire import Json
 from .history import History, Item
 
-IMPLYING_APPROVERS = 4
-
 
 @dataclass
 class _Revocation:
@@ -37,19 +35,8 @@ class Revocations:
                     _follow_votes(found, parent)
 
     def may_hold(self, live: Json, end: float) -> bool:
-        """A shard that has lost its log cannot tell which revocations came to wait."""
-        losses = [
-            each for each in self._history.upsets(live["committee"], "loss") if each.start < end
-        ]
-        if self._awaits_a_pardon(live, end):
-            return True
-        return any(
-            each.backed < end
-            or (
-                any(each.item.first_sent < loss.end for loss in losses)
-                and self._may_seem_approved(live)
-            )
-            or (each.item.first_sent < end and self._has_only_removed(live, each))
+        return self._awaits_a_pardon(live, end) or any(
+            each.backed < end or (each.item.first_sent < end and self._has_only_removed(live, each))
             for each in self._left_by(live)
         )
 
@@ -69,23 +56,6 @@ class Revocations:
             cause.received < start
             and not any(cause.sent < loss.end and loss.start < end for loss in losses)
             for cause in filter(None, causes)
-        )
-
-    def _may_seem_approved(self, live: Json) -> bool:
-        """Whether its reports may pass for a quorum's. After a rotation, any may have been one."""
-        if live["number"] > (live["config"].get("pardon") or {}).get("epoch", 1):
-            return True
-        items = [each.item for each in self._of[live["committee"]]]
-        backers = {item.body["proposer"] for item in items} | {
-            vote.request["voter"]
-            for item in items
-            for vote in item.votes
-            if vote.request["choice"] == "approve"
-        }
-        return len(backers) >= IMPLYING_APPROVERS or any(
-            proofs.has_old_quorum(epoch, backers, key)
-            for epoch in (live, *map(self._history.parent, items))
-            for key in backers
         )
 
     def _has_only_removed(self, live: Json, revocation: _Revocation) -> bool:

@@ -8,10 +8,12 @@ from ..record import (
     Call,
     Command,
     Errand,
+    Excuses,
     Execution,
     Fault,
     Gate,
     LateWatch,
+    Layout,
     Outage,
     Verdict,
     Wait,
@@ -35,9 +37,11 @@ class Rule(Enum):
     REMOVED_COUNTS = "P4", "A member who was removed since still votes on it"
     MEMBER_COUNTS = "P4", "So does every other voter of that epoch"
     NEWCOMER_REFUSED = "P4", "No newcomer does, and no vote signed for another epoch"
+    STOP = "P4", "Only its opener and the stoppers of that epoch can withdraw it, and they all can"
     FINAL = "P4", "An outcome never changes"
     FRESH_CAPTURE = "P5", "A new decision captures every epoch shown before it was sent"
     REMOVED_REFUSED = "P5", "A signer removed by then cannot vote on it"
+    SEAL = "P5", "It opens under the old epoch past the new one's date only in a brief routine seal"
     OPENER = "P5", "Only an opener of that epoch opens it, and not while it is frozen"
     ITEM_KEPT = "D", "An acknowledged open, proposal or outcome is in every later answer"
     VOTE_KEPT = "D", "So is an acknowledged vote or veto"
@@ -45,6 +49,9 @@ class Rule(Enum):
     RETENTION = "D", "Nothing is past the retention before that much real time has gone by"
     REFUSAL = "R", "What was only refused, or never sent, has no effect"
     REFUSAL_FINAL = "R", "After a refusal that cannot clear, no copy takes effect, however late"
+    NOT_ADMITTED = "R", "An open that was not admitted never appears"
+    ADMITTED_ENDS = "D", "An open that an overloaded node took ends"
+    SHELVED = "D", "An ended decision's certificate stays the same, also on the shelf"
     SHIPPED_CLIENTS = "R", "What a shipped client calls refused never runs, and nothing runs twice"
     TIMELY = "R", "A request is too late or too far ahead only if most clocks say so"
     ONE_OUTCOME = "F", "An id has one outcome, though most of its shard's disks went back"
@@ -53,6 +60,8 @@ class Rule(Enum):
     PRICE = "F", "Only a shard that mostly restarted says interrupted, and only as documented"
     STAYS_INTERRUPTED = "F", "What it called interrupted never runs"
     NEEDS_ID = "F", "A request that signs no generation's id is refused"
+    STAMP = "F", "A founding is taken exactly if it is stamped for the present generation"
+    FOUNDING_KEPT = "F", "It then gives its first result for good"
     ON_HOLD = "F", "A restore holds requests while it lasts, and a loss references until a rotation"
     GENERATION = "F", "The generation changes when most of a shard restarts, and only then"
     LOCK_DELAY = "L", "A rotation or recovery that has to wait executes only after its whole delay"
@@ -102,9 +111,14 @@ class Rule(Enum):
         "Nor what rests on a revoked key, until a release, and it names retired keys",
     )
     HOLD_DUE = "S", "It holds nothing else"
+    HOLD_RECORDED = "S", "A hold shows from its report to its pardon, though its shard is lost"
+    HOLD_CAUSED = "S", "None shows before its cause or after its pardon"
     DEFERRAL = "S", "Only an approval by a key that someone has asked to revoke is deferred"
     OUTAGE_WAITS = "Outage", "After a power cut nothing is served while a node is missing"
     OUTAGE_NAMED = "Outage", "The status names exactly the missing nodes for a write-off"
+    EXCUSED = "Outage", "Only silent nodes are excused, and no more than the fleet can afford"
+    ZONE_SPREAD = "Z", "No zone holds most of a shard"
+    ZONE_LEADS = "Z", "The first leading zone that runs leads, and each has two replicas of five"
     STREAM = "Streams", "An inbox stream shows only what concerns its keys, in the log's order"
     STREAM_MISSED = "Streams", "It misses no epoch of theirs, and nothing that they can vote on"
     SIGNER = "Streams", "The signer votes on every decision as its policy says, across kills"
@@ -122,6 +136,7 @@ class Rule(Enum):
     REPLY_FORM = "Replies", "A reply is done, refused or unknown, with a documented code"
     EVENT_ORDER = "W", "Events come once and in order, and a cursor means the same on all nodes"
     EVENT_MISSED = "W", "A watch from a list's cursor misses no epoch, open or outcome"
+    CURSOR_HASH = "W", "A place has one hash, and a cursor with another has expired"
     SHIPPED_WATCH = "W", "The shipped watch prints each outcome and epoch once, across restarts"
     INBOX = "W", "An inbox lists exactly what its key can still vote on"
     INBOX_EVENTS = "W", "Its events are the committee's, and miss no decision of that key"
@@ -140,7 +155,20 @@ class Rule(Enum):
         return self.value[1]
 
 
-Evidence = Call | Wait | Errand | Watch | Execution | Verdict | Outage | Command | Gate | LateWatch
+Evidence = (
+    Call
+    | Wait
+    | Errand
+    | Watch
+    | Execution
+    | Verdict
+    | Outage
+    | Command
+    | Gate
+    | LateWatch
+    | Layout
+    | Excuses
+)
 
 
 class Findings:

@@ -25,8 +25,27 @@ def check(history: History, findings: Findings) -> None:
         changes = _check_order(findings, pages)
         for lists in stretches:
             _check_nothing_missed(history, findings, lists, changes)
+    _check_hashes(history, findings)
     for watch in history.record.watches:
         _check_shipped_watch(history, findings, watch)
+
+
+def _check_hashes(history: History, findings: Findings) -> None:
+    def place(call: Call, cursor: Json) -> tuple[int, int, int]:
+        shard = wire.shard_of(call.committee, history.record.trust.shards)
+        return shard, cursor["generation"], cursor["sequence"]
+
+    first: dict[tuple[int, int, int], Call] = {}
+    for call in history.record.calls:
+        is_asked = call.kind == "events" and call.settled and call.request.get("hash")
+        if is_asked and (given := first.get(place(call, call.request))):
+            is_foreign = call.request["hash"] != given.reply["cursor"]["hash"]
+            if is_foreign:
+                findings.expect(Rule.CURSOR_HASH, call.refusal == "cursor_expired", call, given)
+        if call.done and call.kind in ("events", "pending") and call.reply["cursor"].get("hash"):
+            cursor = call.reply["cursor"]
+            given = first.setdefault(place(call, cursor), call)
+            findings.expect(Rule.CURSOR_HASH, cursor == given.reply["cursor"], call, given)
 
 
 def watched_spans(history: History) -> Iterator[tuple[list[Call], Call, Call]]:

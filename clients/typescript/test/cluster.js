@@ -21,10 +21,20 @@ async function isFree(port) {
   return status === "fulfilled";
 }
 
+/** Whether these ports are now ours. Other files of tests run at once, and bind theirs only later. */
+async function claim(first) {
+  // The kernel frees an abstract socket's name when this process ends.
+  const lock = createServer().listen(`\0quorate-test-ports-${first}`).unref();
+  const [{ status }] = await Promise.allSettled([once(lock, "listening")]);
+  return status === "fulfilled";
+}
+
 /** The first of enough free ports, in a range where browsers refuse none. */
 export async function freePorts() {
-  const first = randomInt(6_700, 9_900);
-  const free = await Promise.all(Array.from({ length: 2 * NODES }, (_, at) => isFree(first + at)));
+  const count = 2 * NODES;
+  const first = 6_700 + count * randomInt(3_200 / count);
+  if (!(await claim(first))) return freePorts();
+  const free = await Promise.all(Array.from({ length: count }, (_, at) => isFree(first + at)));
   return free.every(Boolean) ? first : freePorts();
 }
 

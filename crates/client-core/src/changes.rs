@@ -1,6 +1,7 @@
 //! A committee's next configuration, spelled as changes to the live one.
 
 use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::majority::least_majority;
 use quorate_protocol::{
     Config, EpochError, Guardian, Member, Millis, Name, RecoveryQuorum, Rule, Safeguards, Weight,
 };
@@ -155,7 +156,7 @@ impl Changes {
         config: &Config,
         guardians: Vec<Guardian>,
     ) -> Result<Option<Safeguards>, ChangeError> {
-        let majority = |guardians: &[Guardian]| guardians.len() as Weight / 2 + 1;
+        let majority = |guardians: &[Guardian]| least_majority(guardians.len() as Weight);
         let (old, old_recovery) = (before.safeguards.as_ref(), before.recovery());
         let rotation_delay_ms =
             self.rotation_delay_ms.or(old.map(|it| it.rotation_delay_ms)).unwrap_or(0);

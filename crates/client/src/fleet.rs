@@ -7,6 +7,7 @@ use crate::Client;
 use crate::client::of_kind;
 use futures_util::{StreamExt, stream};
 use quorate_protocol::fleet::Node;
+use quorate_protocol::majority::is_majority;
 use quorate_protocol::reply::FleetView;
 use quorate_protocol::{Failure, Name, NodeId, Reply, Request, ShardId, Unknown};
 use rand::seq::IndexedRandom;
@@ -90,8 +91,9 @@ impl Client {
 /// The nodes that an order has added may never start, and the roster before it then stays in charge.
 fn is_confirmed(view: &FleetView, shard: ShardId) -> bool {
     let up = BTreeSet::from_iter(view.reports.iter().map(|it| it.node));
-    let are_most_up =
-        |nodes: &[NodeId]| 2 * nodes.iter().filter(|it| up.contains(it)).count() > nodes.len();
+    let are_most_up = |nodes: &[NodeId]| {
+        is_majority(nodes.iter().filter(|it| up.contains(it)).count(), nodes.len())
+    };
     let newest = Vec::from_iter(view.network.nodes.iter().map(|it| it.id));
     let replicas = view.reports.iter().flat_map(|it| &it.replicas);
     replicas.filter(|it| it.shard == shard && it.serving).any(|leader| {

@@ -12,6 +12,7 @@ pub use stopping::Obstacle;
 pub use upgrade::Upgrade;
 
 use quorate_protocol::fleet::{Node, Regions, fatal_zones, has_enough_zones};
+use quorate_protocol::majority::{is_half_or_more, is_majority};
 use quorate_protocol::reply::{FleetView, NetworkView, NodeReport, ReplicaReport, ShardView};
 use quorate_protocol::{Millis, NodeId, ShardId};
 use serde::Serialize;
@@ -191,7 +192,7 @@ impl Health {
         let roster = BTreeSet::from_iter(network.nodes.iter().map(|node| node.id));
         // A removed node speaks only for the replicas that it still has to hold.
         let reports = Vec::from_iter(all_reports.iter().filter(|it| roster.contains(&it.node)));
-        let are_most = |count: usize| 2 * count > network.nodes.len();
+        let are_most = |count: usize| is_majority(count, network.nodes.len());
         let sure = reports.iter().filter(|report| report.witness_sure).count();
         let nodes = Nodes {
             sweeps_need_all: are_most(reports.len()) && !are_most(sure),
@@ -246,7 +247,7 @@ impl Health {
             older_rosters.iter().map(|it| it.nodes.iter().copied().collect()).collect();
         let removed = BTreeSet::from_iter(older_rosters.iter().flat_map(|it| it - &nodes.roster));
         let silent = older_rosters.iter().map(|it| (it.len(), it - &nodes.up));
-        let short = silent.filter(|(size, silent)| 2 * silent.len() >= *size);
+        let short = silent.filter(|(size, silent)| is_half_or_more(silent.len(), *size));
         let missing_witnesses = BTreeSet::from_iter(short.flat_map(|(_, silent)| silent));
         let witnesses = all_reports.iter().filter(|it| it.witness_sure && !it.stopping);
         let serving = shards.iter().all(|shard| shard.state == ShardState::Serving);
@@ -256,7 +257,7 @@ impl Health {
         let all_blank =
             BTreeSet::from_iter(all_reports.iter().filter(|it| it.blank).map(|it| it.node));
         for roster in older_rosters.iter().filter(|it| !it.is_disjoint(&all_blank)) {
-            if 2 * (roster & &(&all_blank | &nodes.gone)).len() > roster.len() {
+            if is_majority((roster & &(&all_blank | &nodes.gone)).len(), roster.len()) {
                 lacks_disks = true;
                 blank = Vec::from_iter(&BTreeSet::from_iter(blank) | &(roster & &all_blank));
             }
@@ -289,7 +290,7 @@ impl Health {
             nodes: size,
             down,
             excused: fleet.excused.clone(),
-            bare_majority: !written_off.is_empty() && 2 * (written_off.len() + 1) >= size,
+            bare_majority: !written_off.is_empty() && is_half_or_more(written_off.len() + 1, size),
             written_off,
             catching_up: reporting(|it| !it.witness_sure),
             entries_to_copy: reports
@@ -457,7 +458,7 @@ impl ShardHealth {
         let among = |test: &dyn Fn(&NodeId) -> bool| {
             replicas.iter().copied().filter(test).collect::<Vec<_>>()
         };
-        let are_most = |some: Vec<NodeId>| 2 * some.len() > replicas.len();
+        let are_most = |some: Vec<NodeId>| is_majority(some.len(), replicas.len());
         let leader =
             reports.iter().filter(|(_, it)| it.leads).max_by_key(|(_, it)| (it.serving, it.term));
         let sure = |node: &NodeId| reports.iter().any(|(by, it)| by == node && it.sure);

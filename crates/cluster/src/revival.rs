@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_node::config::{Config, read_toml};
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Node;
+use quorate_protocol::majority::is_majority;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -52,7 +53,7 @@ impl Vacancies {
             ensure!(!network.written_off.contains(id), "node {id} is written off; add a new node");
         }
         ensure!(
-            2 * fleet.reports.len() > network.nodes.len(),
+            is_majority(fleet.reports.len(), network.nodes.len()),
             "half the fleet or more is down, and may have held the only copy of a rotation; \
              start more of the old nodes, or restore a backup"
         );

@@ -14,6 +14,7 @@
 //!
 //! The question and the answer travel in the top bits of the poll's number.
 
+use quorate_majority::is_half_or_more;
 use std::collections::BTreeSet;
 
 use crate::local::Local;
@@ -24,26 +25,26 @@ use crate::{Membership, NodeId};
 pub(crate) const IS_ABANDONED: u64 = 1 << 60;
 /// Set by every poller. A replica of release 0.9.0 tells of its disk only if it is set.
 const ASKS: u64 = 1 << 61;
-/// The two bits above that are the answer.
+/// The two bits above `ASKS` carry the answer.
 const ANSWER_SHIFT: u32 = 62;
 
 /// Whether a replica has all that it has acknowledged, as far as it knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Disk {
     Kept = 1,
-    /// It may lack some of that, and will not get it back.
+    /// The replica may lack entries that it has acknowledged, and their disk will not come back.
     Lost,
     /// See [`Restored::admit_blankness`](crate::Restored::admit_blankness).
     Blank,
 }
 
 impl Disk {
-    /// What a poll carries for its number.
+    /// The number as a poll carries it, with the question about disks set.
     pub fn ask(number: u64) -> u64 {
         number | ASKS
     }
 
-    /// What the answer carries.
+    /// The number as the answer to a poll carries it, with this disk in its top bits.
     pub fn answer(self, carried: u64) -> u64 {
         carried | (self as u64) << ANSWER_SHIFT
     }
@@ -74,7 +75,8 @@ impl Local {
         let disk_of =
             |node| if self.written_off.contains(&node) { Some(Disk::Lost) } else { disk_of(node) };
         let lacks = |node: &&NodeId| matches!(disk_of(**node), Some(Disk::Lost | Disk::Blank));
-        let is_short = |set: &&BTreeSet<NodeId>| 2 * set.iter().filter(lacks).count() >= set.len();
+        let is_short =
+            |set: &&BTreeSet<NodeId>| is_half_or_more(set.iter().filter(lacks).count(), set.len());
         let short = membership.voter_sets().filter(is_short).flatten().copied();
         short.filter(|node| disk_of(*node) == Some(Disk::Blank)).collect()
     }

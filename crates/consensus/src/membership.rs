@@ -1,5 +1,6 @@
 //! Who is in the group, and what counts as a quorum of them.
 
+use quorate_majority::{greatest_minority, is_half_or_more, is_majority};
 use quorate_planted::planted;
 use std::collections::BTreeSet;
 
@@ -17,11 +18,11 @@ pub const MAX_LEARNERS: usize = 9;
 pub struct Membership {
     /// Rises by one with each step of a change.
     pub version: u64,
-    /// A quorum needs a majority of these.
+    /// The voting replicas, of which a quorum needs a majority.
     pub voters: BTreeSet<NodeId>,
     /// While joint, the former voters, of which a quorum needs a majority too. Otherwise empty.
     pub outgoing: BTreeSet<NodeId>,
-    /// They receive the log, and count only in a unanimous election.
+    /// The replicas that receive the log, but count only in a unanimous election.
     pub learners: BTreeSet<NodeId>,
 }
 
@@ -40,8 +41,8 @@ impl Membership {
             && (self.is_narrowed() || !self.learners.iter().any(|&node| self.is_voter(node)))
     }
 
-    /// Whether it is joint with itself less one voter. Release 0.2.0 did that about a dead voter,
-    /// which it then listed as a learner too.
+    /// Whether this membership is *narrowed*: joint with itself less one voter. Release 0.2.0 did that about a dead
+    /// voter, which it then listed as a learner too.
     fn is_narrowed(&self) -> bool {
         self.is_joint()
             && self.voters.len() % 2 == 1
@@ -106,7 +107,7 @@ impl Membership {
             let values = &mut values[..set.len()];
             values.iter_mut().zip(set).for_each(|(value, &node)| *value = reached(node));
             values.sort_unstable();
-            values[(set.len() - 1) / 2]
+            values[greatest_minority(set.len())]
         };
         let reached = self.voter_sets().map(by_majority);
         if planted!("joint-quorum-needs-one-side") { reached.max() } else { reached.min() }
@@ -120,7 +121,8 @@ impl Membership {
 
     /// Whether the voters that count are most of either set.
     pub(crate) fn has_a_majority(&self, counts: impl Fn(NodeId) -> bool) -> bool {
-        self.voter_sets().any(|set| 2 * set.iter().filter(|it| counts(**it)).count() > set.len())
+        self.voter_sets()
+            .any(|set| is_majority(set.iter().filter(|it| counts(**it)).count(), set.len()))
     }
 
     /// Whether each voter set keeps a majority.
@@ -139,5 +141,5 @@ impl Membership {
 }
 
 fn stands(voters: &BTreeSet<NodeId>, written_off: &BTreeSet<NodeId>) -> bool {
-    2 * voters.intersection(written_off).count() < voters.len()
+    !is_half_or_more(voters.intersection(written_off).count(), voters.len())
 }

@@ -24,7 +24,7 @@ pub(crate) const SHARES: u64 = 1 << 61;
 const MOST_ENTRIES: u64 = 1024;
 
 impl Local {
-    /// Whether it asks for that as leader, which it does not before its first entry is committed.
+    /// Whether this leader asks the voters to share their acceptances. It does not before its first entry is committed.
     pub fn shares(&self) -> bool {
         self.wants_sharing && self.log.position(self.log.commit()).term == self.term()
     }

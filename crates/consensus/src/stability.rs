@@ -50,22 +50,23 @@ const MAX_ACCEPTED_TERMS: usize = 16;
 /// What a disk says about entries, for a unanimous election to judge them by.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claims {
-    /// This entry was committed.
+    /// The last entry that the replica knows to be committed.
     committed: Position,
-    /// Past that, the last entry of each term that it took from that term's leader while sure.
+    /// Past `committed`, the last entry of each term that the replica took from that term's leader while sure.
     accepted: SmallVec<[Position; 1]>,
     /// The log was written without claims up to here, so any of that may have been applied.
     /// Or it is [`LOST`] or [`ABANDONED`].
     unclaimed: Option<Position>,
 }
 
-/// No entry is there, so an election keeps nothing for it, even under a release that gives it no meaning.
+/// Stands in `unclaimed` for a loss. No entry is at this position, so an election keeps nothing for it, even under a
+/// release that gives it no meaning.
 const LOST: Position = Position { term: 0, index: 0 };
-/// Nor is one here.
+/// Stands in `unclaimed` for a log whose timeline was given up. No entry is at this position either.
 const ABANDONED: Position = Position { term: 0, index: 1 };
 
 impl Claims {
-    /// For a log that was written without claims. A unanimous election drops none of it.
+    /// The claims for a log that was written without any. A unanimous election drops none of that log.
     pub fn covering_all() -> Self {
         Self { unclaimed: Some(Position { term: Term::MAX, index: Index::MAX }), ..Self::default() }
     }
@@ -75,12 +76,13 @@ impl Claims {
         self.unclaimed.get_or_insert(LOST);
     }
 
-    /// What is left of them when the log is dropped though nothing is lost. An earlier loss still shows.
+    /// What is left of the claims when the log is dropped though nothing is lost. An earlier loss still shows.
     pub fn of_no_entries(&self) -> Self {
         Self { unclaimed: self.are_lost().then_some(LOST), ..Self::default() }
     }
 
-    /// Whether it has [said so](Self::lose), and the replica has not caught up since.
+    /// Whether the log was [marked as lacking entries](Self::lose) or abandoned, and the replica has not caught up
+    /// since.
     pub(crate) fn are_lost(&self) -> bool {
         self.unclaimed == Some(LOST) || self.are_abandoned()
     }
@@ -90,7 +92,7 @@ impl Claims {
         self.unclaimed = Some(ABANDONED);
     }
 
-    /// Whether that is so, and the group has not gone on from that log since.
+    /// Whether the log's timeline was given up, and the group has not gone on from that log since.
     pub fn are_abandoned(&self) -> bool {
         self.unclaimed == Some(ABANDONED)
     }
@@ -138,9 +140,9 @@ pub(crate) fn unclaimed(log: &Log, votes: &BTreeMap<NodeId, Claims>) -> Index {
 /// How far a disk's claims reach in the log of the present term's leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claimed {
-    /// It has accepted the entries up to here in this term, or recorded their commit.
+    /// The disk has accepted the entries up to here in this term, or recorded their commit.
     pub accepted: Index,
-    /// It has recorded the commit of those up to here.
+    /// The disk has recorded the commit of the entries up to here.
     pub recorded: Index,
 }
 
@@ -157,9 +159,9 @@ pub(crate) struct Claimant {
     claims: Claims,
     /// The last entry accepted, and how much of the log is recorded, as of the last finished write.
     durable: (Position, Index),
-    /// The same for each write under way, by its sequence number.
+    /// What `durable` becomes when each write under way finishes, by that write's sequence number.
     writes: VecDeque<(u64, (Position, Index))>,
-    /// An acceptance, or the end of a loss.
+    /// Whether an acceptance, or the end of a loss, has yet to be written.
     has_unwritten_news: bool,
 }
 
@@ -203,7 +205,7 @@ impl Claimant {
         self.has_unwritten_news || for_record && log.reach(self.claims.committed) < log.commit()
     }
 
-    /// All that it knows, whether or not that is on disk.
+    /// All that the replica can claim, whether or not that is on disk.
     pub fn claims(&self, log: &Log) -> Claims {
         let mut claims = self.claims.clone();
         if log.reach(claims.committed) < log.commit() {
@@ -213,7 +215,8 @@ impl Claimant {
         claims
     }
 
-    /// `sure_in` is the present term, if the replica is sure.
+    /// The claims that the write with this sequence number carries. `sure_in` is the present term, if the replica is
+    /// sure.
     pub fn begin_write(&mut self, sequence: u64, log: &Log, sure_in: Option<Term>) -> Claims {
         self.claims = self.claims(log);
         self.claims.unclaimed.take_if(|_| sure_in == Some(self.claims.committed.term));

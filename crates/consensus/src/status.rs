@@ -46,9 +46,9 @@ pub struct Status {
 pub struct FollowerStatus {
     /// The member.
     pub id: NodeId,
-    /// It durably holds the log up to here.
+    /// The member durably holds the log up to here.
     pub match_index: Index,
-    /// Whether it counts.
+    /// Whether the member's votes and acknowledgements count.
     pub sure: bool,
     /// Whether it has said that it has the history before its log too.
     pub is_whole: bool,
@@ -63,7 +63,7 @@ impl Raft {
         leader.followers.get(&node).is_some_and(|it| it.counted_round() >= round)
     }
 
-    /// What the next [request for one](Self::request_round) will give.
+    /// The number that the next [request for a round](Self::request_round) will give.
     pub fn next_round(&self) -> crate::Round {
         self.local.round + 1
     }
@@ -147,7 +147,7 @@ impl Raft {
         self.local.membership()
     }
 
-    /// Everything at once. Unlike the calls above, it allocates.
+    /// A full report on the replica. Unlike the single getters, it allocates.
     pub fn status(&self) -> Status {
         Status {
             role: self.role(),

@@ -15,9 +15,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// Smaller answers are about the size of their requests, which their node has bounded.
 const LARGE_BYTES: usize = 1 << 10;
-/// It takes a gigabit link 17 ms. Frames of one millisecond share an echo, so twice this may be out.
+/// The large answers that may be on their way to one peer, which take a gigabit link 17 ms. Frames of one millisecond
+/// share an echo, so twice this may be out.
 const WINDOW_BYTES: usize = 2 << 20;
-/// For all peers. Past it, the size that holds most is answered `busy`.
+/// The most that is held back for all peers together. Past this, the size that holds most is answered `busy`.
 const MOST_HELD_BYTES: usize = 16 << 20;
 /// What has had no echo for so long is taken for lost.
 const LOST_AFTER_MS: u64 = 1000;
@@ -33,7 +34,7 @@ struct Link {
     /// When each answer in the window left, and its bytes.
     sent: VecDeque<(u64, usize)>,
     sent_bytes: usize,
-    /// By the logarithm of their size. None is empty.
+    /// The answers that are held back, in lines by the logarithm of their size. No line is empty.
     lines: BTreeMap<u32, Line>,
     last_served: u32,
 }

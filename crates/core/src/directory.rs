@@ -67,9 +67,9 @@ pub enum Listed {
 /// What a directory's stores and marks show.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Contents {
-    /// It holds only what it was given when its node was made.
+    /// The directory holds only what it was given when its node was made.
     New,
-    /// It lacks ledgers, or it has lacked them and its node has not caught up on it since.
+    /// The directory lacks ledgers, or it has lacked them and its node has not caught up on it since.
     Lost,
     /// A node has caught up on it at some time.
     Ledgers,
@@ -80,9 +80,10 @@ pub enum Contents {
 pub struct Found {
     /// Whether it has any data.
     pub contents: Contents,
-    /// It holds more than one if a renewal was cut short, or if another copy was unpacked over it.
+    /// The directory's tokens. It has more than one if a renewal was cut short, or if another copy was unpacked over
+    /// it.
     pub tokens: BTreeSet<Token>,
-    /// Each of these was once its only token.
+    /// The tokens that were each once the directory's only one.
     pub swept_for: BTreeSet<Token>,
     /// The last sweep of the copy whose files were written last, if that can be read.
     pub last_sweep: Option<Token>,
@@ -102,7 +103,7 @@ pub enum Verdict {
     Own,
     /// The list cannot tell, and an operator has said that the node last ran on it.
     Trusted,
-    /// It has no data that counts.
+    /// The directory has no data that counts.
     Empty,
     /// The node has since caught up on a directory that shares no past with it.
     Another,
@@ -162,7 +163,11 @@ pub fn judge(listed: &Listed, found: &Found) -> Verdict {
         // The first start may have been cut short after it had named the directory.
         (Contents::New, _) if is_named || *listed == Listed::NeverRan => Verdict::First,
         (Contents::New | Contents::Lost, _) => Verdict::Empty,
-        (Contents::Ledgers, _) if found.is_mixed(listed) => Verdict::Mixed,
+        (Contents::Ledgers, _)
+            if found.is_mixed(listed) && !planted!("a-mixed-directory-counts") =>
+        {
+            Verdict::Mixed
+        }
         (Contents::Ledgers, _) if is_named || planted!("any-directory-counts") => Verdict::Own,
         (Contents::Ledgers, Listed::NeverRan) => Verdict::ListIsUnused,
         (Contents::Ledgers, Listed::Nothing) => Verdict::Unlisted,

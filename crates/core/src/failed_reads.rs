@@ -11,9 +11,9 @@ const DISTRUST_MS: u64 = 60_000;
 pub(crate) struct FailedReads {
     /// The first and the last of the failures that have come with no lull between them.
     spell: Option<(u64, u64)>,
-    /// As of the last tick, a store has blocks that the drive does not read.
+    /// Whether a store had blocks that the drive does not read, at the last tick.
     pub drive_fails: bool,
-    /// As of then, a store lacks records that are worth waiting for.
+    /// Whether a store lacked records that are worth waiting for, at the last tick.
     pub awaits_repair: bool,
     distrusted_until: Option<u64>,
 }

@@ -13,7 +13,7 @@ pub(crate) struct Tally {
     gaps: u8,
 }
 
-/// For one peer.
+/// The counts of the traffic with one peer.
 #[derive(Default)]
 pub(crate) struct Gaps {
     own: Tally,

@@ -34,8 +34,8 @@ pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkV
     }
 }
 
-/// The newest that this node holds, witnessed or not. A power cut can take the news that a record passed,
-/// and a sweep adopts it either way. So this is the placement by which a loss will be judged.
+/// The shard's newest placement that this node holds, witnessed or not. A power cut can take the news that a record
+/// passed, and a sweep adopts it either way. So this is the placement by which a loss will be judged.
 pub(crate) fn latest_placement(host: &Host, shard: ShardId) -> Placement {
     let (witnessed, held) = (host.witness.placement(shard), host.witness.accepted(shard));
     held.placement().filter(|it| it.rank() > witnessed.rank()).cloned().unwrap_or(witnessed)
@@ -47,9 +47,9 @@ pub(crate) struct AllowedPeers {
     /// The newest roster, the oldest one that witnesses a shard, and removed nodes that hold a replica.
     basis: Option<(u64, u64, BTreeSet<NodeId>)>,
     revivals: u32,
-    /// The last two of those, each time that they changed, with the witness's batch that stores the
-    /// reason. Only the first is known to be synced. A node that is shut out stays so, while a power
-    /// cut may bring back any of these needs.
+    /// The last two parts of `basis`, each time that they changed, with the witness's batch that stores the reason.
+    /// Only the first is known to be synced. A node that is shut out stays so, while a power cut may bring back any of
+    /// these needs.
     needs: VecDeque<(u64, (u64, BTreeSet<NodeId>))>,
 }
 
@@ -84,7 +84,7 @@ impl AllowedPeers {
         let lingering = BTreeSet::from_iter(needs().flat_map(|need| &need.1).copied());
         let basis = Some((roster.version(), oldest, lingering.clone()));
         let is_revived =
-            std::mem::replace(&mut self.revivals, host.standing.revivals) != self.revivals;
+            std::mem::replace(&mut self.revivals, host.fleet.standing.revivals) != self.revivals;
         if std::mem::replace(&mut self.basis, basis) == self.basis && !is_revived {
             return;
         }
@@ -104,6 +104,6 @@ impl AllowedPeers {
                 nodes.entry(node.id).or_insert_with(|| host.serving(node).clone());
             }
         }
-        host.outbox.output.peers = Some(nodes.into_values().collect());
+        host.io.outbox.output.peers = Some(nodes.into_values().collect());
     }
 }

@@ -81,7 +81,7 @@ impl Mending {
     }
 
     pub(crate) fn handle_frame(&mut self, from: NodeId, frame: Frame) {
-        // It cannot read its roster, and every node that it recalls may have been replaced.
+        // This node cannot read its roster, and every node that it recalls may have been replaced.
         self.lenders.insert(from);
         // Records are good whichever start lends them, but nobody hears this one if it is outranked.
         self.attempt(|it| it.rewinds.check(from, &frame.numbering).map(drop));

@@ -7,8 +7,8 @@
 use quorate_protocol::NodeId;
 use quorate_witness::Message;
 
-/// Enough for a rotation's whole way through a quiet node.
-const SAVED_TURNS: u64 = 16;
+/// Enough for the three waves of a rotation at their origin. It hears twice from each branch, and has 26 among 3,000 nodes.
+const SAVED_TURNS: u64 = 160;
 
 pub(crate) struct RelayPace {
     interval_ms: u64,

@@ -1,4 +1,7 @@
-//! The way back for [sheaves](quorate_protocol::sheaf).
+//! Returns the answers to a [sheaf](quorate_protocol::sheaf), which is a batch of one shard's votes and small
+//! opens. Its leader gives one *verdict* for each request (a *row*): the answer, or word that the row must come
+//! again by itself. The node where the sheaf entered sends such rows again, so the client never sees the
+//! difference.
 
 use crate::frame::Call;
 use crate::host::{Caller, Host, Origin, Pending};
@@ -8,9 +11,9 @@ use quorate_protocol::{Answer, NodeId};
 impl Host {
     /// What befalls a whole sheaf befalls each row.
     pub(crate) fn answer_each_row(&mut self, place: usize, answer: Answer, served_by: NodeId) {
-        let sheaf = self.sheaves.remove(place);
+        let sheaf = self.io.sheaves.remove(place);
         let verdicts = vec![answer.into(); sheaf.rows().len()];
-        self.outbox.output.judged.push(Judged { sheaf, verdicts, served_by });
+        self.io.outbox.output.judged.push(Judged { sheaf, verdicts, served_by });
     }
 
     /// On the node where the sheaf entered, this also sends again the rows that must come by themselves.
@@ -24,7 +27,7 @@ impl Host {
             Origin::Peer { node, id } => {
                 return self.call(node, id, Call::Verdicts(verdicts));
             }
-            Origin::Sheaf(place) => self.sheaves.remove(place),
+            Origin::Sheaf(place) => self.io.sheaves.remove(place),
             Origin::Client(_) | Origin::Part { .. } => unreachable!("only a sheaf gets verdicts"),
         };
         for (nth, verdict) in verdicts.iter().enumerate() {
@@ -33,9 +36,9 @@ impl Host {
                 let mut alone = Pending::new(self.clock(), origin, sheaf.alone(nth));
                 (alone.caller, alone.caller.origin) = (caller, origin);
                 alone.caller.in_doubt |= in_doubt;
-                self.returned.push(alone.into());
+                self.io.returned.push(alone.into());
             }
         }
-        self.outbox.output.judged.push(Judged { sheaf, verdicts, served_by });
+        self.io.outbox.output.judged.push(Judged { sheaf, verdicts, served_by });
     }
 }

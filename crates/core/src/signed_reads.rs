@@ -32,29 +32,34 @@ impl Host {
         if !readiness::is_member(self) {
             let reason = format!("node {} is not in the roster", self.id());
             let answer = Err(Unknown::Disconnected { reason }.into());
-            self.outbox.output.responses.push((ticket, Response { answer, served_by: self.id() }));
+            self.io
+                .outbox
+                .output
+                .responses
+                .push((ticket, Response { answer, served_by: self.id() }));
             return Vec::new();
         }
         let (responses, unanswered) = (vec![None; reads.len()], reads.len());
-        let place = self.signed_reads.insert(SignedRead { ticket, request, responses, unanswered });
+        let place =
+            self.io.signed_reads.insert(SignedRead { ticket, request, responses, unanswered });
         let pending = |(nth, read)| Pending::new(self.clock(), Origin::Part { place, nth }, read);
         (0..).zip(reads).map(pending).collect()
     }
 
     /// Takes the answer to one read, and answers the client once it has them all.
     pub(crate) fn answer_part(&mut self, place: usize, nth: u32, response: Response) {
-        let waiting = &mut self.signed_reads[place];
+        let waiting = &mut self.io.signed_reads[place];
         waiting.responses[nth as usize] = Some(response);
         waiting.unanswered -= 1;
         if waiting.unanswered > 0 {
             return;
         }
-        let SignedRead { ticket, request, responses, .. } = self.signed_reads.remove(place);
+        let SignedRead { ticket, request, responses, .. } = self.io.signed_reads.remove(place);
         let (answers, servers): (Vec<Answer>, Vec<NodeId>) =
             responses.into_iter().flatten().map(|it| (it.answer, it.served_by)).unzip();
         // The client learns from this who leads the shard of the first read, as from that read itself.
         let response = Response { answer: self.sign(&request, answers), served_by: servers[0] };
-        self.outbox.output.responses.push((ticket, response));
+        self.io.outbox.output.responses.push((ticket, response));
     }
 
     /// If no read has succeeded, the first one's failure is the answer.

@@ -54,7 +54,7 @@ pub(crate) struct Slack {
     tick: Tick,
     /// What a write of the log takes when nothing is being copied.
     usual_write_us: u64,
-    /// The same for the longest round trip.
+    /// What the longest round trip takes when nothing is being copied.
     usual_trip_us: u64,
 }
 

@@ -12,7 +12,7 @@ pub(crate) struct Soundings {
     pub read_at: BTreeMap<ShardId, u64>,
     /// See [`Context::live_roster`](quorate_shard::Context::live_roster).
     pub live_roster: u64,
-    /// Each with the time when it began.
+    /// The reads under way, each with its shard and the time when it began.
     under_way: BTreeMap<Token, (ShardId, u64)>,
 }
 

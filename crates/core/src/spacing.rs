@@ -25,7 +25,7 @@ pub(crate) struct Spacing {
     review_at: u64,
     /// Reviews in a row that found stalls.
     bad_reviews: u32,
-    /// Since the last review.
+    /// The syncs since the last review, and how many of them stalled.
     syncs: u32,
     stalls: u32,
 }
@@ -44,7 +44,7 @@ impl Spacing {
         self.rests_until = (self.level > 0).then(|| now + GAPS[self.level]);
     }
 
-    /// `took` is the disk's own time. A busy loop sees every disk stall.
+    /// Notes a finished sync. `took` is the disk's own time, since a busy loop sees every disk stall.
     pub fn finish_sync(&mut self, now: u64, took: u64) {
         self.syncs += 1;
         self.stalls += u32::from(took >= STALL);

@@ -22,10 +22,10 @@ pub struct StandIns {
     /// What its orders are signed for, if it has no id. See [`Self::with_id_for_orders`].
     #[serde(skip)]
     pub orders_for: Option<Hash>,
-    /// Those of the backup's fleet, if that was itself restored. No roster has their addresses.
+    /// The stand-ins of the backup's fleet, if that was itself restored. No roster has their addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_stand_ins: Vec<Node>,
-    /// By the number that each has taken.
+    /// The stand-ins, by the number that each has taken.
     pub nodes: BTreeMap<NodeId, StandIn>,
     /// Whose receipt shows that an epoch was activated after the backup.
     pub earlier: Option<Trust>,
@@ -41,7 +41,7 @@ pub struct StandIns {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StandIn {
-    /// Its own key and addresses.
+    /// The stand-in's own key and addresses.
     pub node: Node,
     /// Every entry that the roster had held under this number. A later order overrides the stand-in.
     pub replaces: Vec<Node>,

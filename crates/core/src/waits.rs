@@ -14,7 +14,8 @@ pub struct Wait {
     /// Where it was spent.
     pub shard: ShardId,
     /// `queued` until it is sealed, by its oldest request; `commit` from then until a quorum has it on
-    /// disk; `gate` for as long as any answer waits for the witnesses.
+    /// disk; `gate` for as long as any answer waits for the witnesses; `seal` from the
+    /// [sealing](quorate_shard::state::ShardState::next_seal) of one rotation to its activation.
     pub stage: &'static str,
     /// How long it took.
     pub micros: u64,
@@ -27,6 +28,8 @@ pub(crate) struct Stopwatch {
     sealed: VecDeque<(Index, u64)>,
     last_index: Index,
     gated_since: Option<u64>,
+    /// The ledger position of each sealed rotation, in order, and when it was first seen.
+    seals: Vec<(u64, u64)>,
     /// What the last two commits took. On a slow disk, one in two waits for the sync before it.
     commits_ms: [u64; 2],
     committed_at: u64,
@@ -38,7 +41,7 @@ impl Stopwatch {
         self.commits_ms[0].max(self.commits_ms[1])
     }
 
-    /// The same, unless the shard has been idle since, so that it may no longer hold.
+    /// How long a commit takes, unless the shard has been idle since the last, so that this may no longer hold.
     pub fn recent_commit_ms(&self, now: u64) -> Option<u64> {
         const RECENT_US: u64 = 30_000_000;
         (now < self.committed_at + RECENT_US).then(|| self.commit_ms())
@@ -76,5 +79,18 @@ impl Stopwatch {
         if replica.held() > 0 {
             self.gated_since.get_or_insert(now);
         }
+        let is_active = |(position, _): &mut (u64, u64)| !replica.state().has_seal_at(*position);
+        self.seals.extract_if(.., is_active).for_each(|(_, since)| record("seal", Some(since)));
+    }
+
+    /// Starts to time the rotations that the step has sealed, and says how many they are.
+    pub fn note_new_seals(&mut self, now: u64, replica: &Replica) -> u64 {
+        let before = self.seals.len();
+        while replica.serves()
+            && let Some(at) = replica.state().next_seal(self.seals.last().map_or(0, |it| it.0))
+        {
+            self.seals.push((at, now));
+        }
+        (self.seals.len() - before) as u64
     }
 }

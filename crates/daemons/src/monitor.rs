@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use axum::{Router, extract::State, http::StatusCode, routing::get};
+use quorate_metrics::Metric;
 use std::{net::SocketAddr, sync::Arc};
 use tokio::net::TcpListener;
 
@@ -46,10 +47,8 @@ pub async fn serve_with<M: Monitored>(
 
 fn metrics<M: Monitored>(daemon: &M) -> String {
     let healthy = ("healthy", "1 if /healthz says ok", daemon.trouble().is_none().into());
-    let show = |(name, help, value): Sample| {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        let name = format!("quorate_{}_{name}", M::DAEMON);
-        format!("# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}\n")
+    let named = |(name, help, value): Sample| {
+        Metric::new(format!("quorate_{}_{name}", M::DAEMON), help, value as f64)
     };
-    daemon.samples().into_iter().chain([healthy]).map(show).collect()
+    quorate_metrics::page(daemon.samples().into_iter().chain([healthy]).map(named).collect())
 }

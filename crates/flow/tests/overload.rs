@@ -1,6 +1,6 @@
 //! Drives the admission of opens with a fluid model of a node, over many layouts and kinds of client.
 
-use quorate_flow::{NewWork, Opens};
+use quorate_flow::{Asker, NewWork, Opens};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -59,26 +59,59 @@ struct Moment {
     wait_ms: f32,
 }
 
+/// How the machine treats the node in one millisecond.
+#[derive(Clone, Copy)]
+struct Host {
+    /// The share of the capacity that the node has.
+    speed: f32,
+    /// It does not even read its sockets.
+    is_frozen: bool,
+    /// What every request waits for a core, whatever the load.
+    added_ms: u64,
+}
+
+impl Host {
+    const QUIET: Self = Self { speed: 1.0, is_frozen: false, added_ms: 0 };
+
+    /// Either the whole node stands still, or only its disk does.
+    fn stalled_if(is_stalled: bool, freezes: bool) -> Self {
+        Self { speed: f32::from(!is_stalled), is_frozen: is_stalled && freezes, added_ms: 0 }
+    }
+}
+
 /// `demand` and `speed` give the shares of the capacity that are asked for, and that the node has, in each millisecond.
 fn play(
     layout: Layout,
     demand: impl Fn(usize) -> f32,
     speed: impl Fn(usize) -> f32,
 ) -> Vec<Moment> {
+    play_on(layout, demand, |ms| Host { speed: speed(ms), ..Host::QUIET })
+}
+
+fn play_on(
+    layout: Layout,
+    demand: impl Fn(usize) -> f32,
+    host: impl Fn(usize) -> Host,
+) -> Vec<Moment> {
     let Layout { capacity, spread_ms, bottleneck, clients } = layout;
     let served = capacity * (1 + VOTES_PER_OPEN) as f32;
     let (mut opens, start, mut moments) = (Opens::default(), Instant::now(), Vec::<Moment>::new());
+    let mut asker = Asker::default();
     // The times at which clients made the opens that they still hold.
     let (mut held, mut late) = (VecDeque::new(), 0);
     let (mut due, mut voting, mut queued, mut unread_ms) = (0.0, 0, 0.0, 0);
     for ms in 0..45_000 {
+        let Host { speed, is_frozen, added_ms } = host(ms);
         let mut moment = Moment { wait_ms: queued / served, ..Moment::default() };
         let wait = Duration::from_secs_f32(moment.wait_ms / 1000.0);
         // A front reads a few milliseconds' worth in one turn.
         unread_ms = if moment.wait_ms > 5.0 { unread_ms + 1 } else { 0 };
         let shown =
             if bottleneck == Bottleneck::Socket { Duration::from_millis(unread_ms) } else { wait };
-        opens.advance(start + Duration::from_millis(ms as u64), shown);
+        if !is_frozen {
+            let shown = shown + Duration::from_millis(added_ms);
+            opens.advance(start + Duration::from_millis(ms as u64), shown);
+        }
         let has_room = bottleneck != Bottleneck::Signatures || wait < Duration::from_millis(150);
 
         due += capacity * demand(ms);
@@ -87,7 +120,7 @@ fn play(
         while held.pop_front_if(|made| ms - *made >= LIFE_MS).is_some() {
             late += 1;
         }
-        let tries = (6.0 * capacity) as usize;
+        let tries = if is_frozen { 0 } else { (6.0 * capacity) as usize };
         for nth in 0..tries.min(held.len()) {
             let at = match clients {
                 Clients::RetryBlindly => (ms * 7919 + nth * 104_729) % held.len(),
@@ -95,26 +128,26 @@ fn play(
             };
             let life_ms = LIFE_MS - (ms - held[at]);
             let life = Duration::from_millis(life_ms as u64);
-            if opens.admit(NewWork::Open { life }, has_room) {
+            if opens.admit(NewWork::Open { life }, has_room, |now| asker.is_modest(now)) {
                 held.remove(at);
                 moment.taken += 1;
                 moment.doomed += usize::from(life_ms < spread_ms);
             } else {
                 moment.refused += usize::from(life_ms >= 6000);
+                if clients == Clients::Drop {
+                    held.remove(at);
+                }
             }
         }
-        let late_taken =
-            (0..tries.min(late)).filter(|_| opens.admit(NewWork::LateOpen, has_room)).count();
+        let late_taken = (0..tries.min(late))
+            .filter(|_| opens.admit(NewWork::LateOpen, has_room, |_| false))
+            .count();
         late -= late_taken;
-        if clients == Clients::Drop {
-            held.clear();
-        }
 
         voting += moment.taken;
         voting -= ms.checked_sub(spread_ms).map_or(0, |then| moments[then].taken);
         let votes = (VOTES_PER_OPEN * voting) as f32 / spread_ms as f32;
-        queued =
-            (queued + (moment.taken + late_taken) as f32 + votes - served * speed(ms)).max(0.0);
+        queued = (queued + (moment.taken + late_taken) as f32 + votes - served * speed).max(0.0);
         moments.push(moment);
     }
     moments
@@ -157,6 +190,77 @@ fn a_calm_peak_is_taken_whole_though_the_node_stalls_now_and_then() {
     for layout in layouts() {
         let all = play(layout, |_| 0.8, |ms| f32::from(ms % 2000 < 1970));
         assert_eq!(total(&all, |it| it.refused), 0.0, "{layout:?}");
+    }
+}
+
+/// Stalls of 20 to 80 ms, which take a quarter of the time.
+fn is_jittering(ms: usize) -> bool {
+    let draw = (ms / 200).wrapping_mul(2_654_435_761) >> 8;
+    (ms % 200).checked_sub(draw % 120).is_some_and(|it| it < 20 + draw / 120 % 61)
+}
+
+/// A longer wait for signatures leaves no room for opens, whatever the ceiling.
+fn layouts_with_room() -> impl Iterator<Item = Layout> {
+    layouts().filter(|it| it.bottleneck != Bottleneck::Signatures)
+}
+
+#[test]
+fn one_stall_of_the_host_or_the_disk_refuses_nothing_of_a_calm_load() {
+    for (layout, freezes) in layouts_with_room().flat_map(|it| [(it, true), (it, false)]) {
+        for (load, from, stall_ms) in [(0.8, 10_000, 300), (0.5, 10_000, 800), (0.5, 1000, 100)] {
+            let host = |ms| Host::stalled_if((from..from + stall_ms).contains(&ms), freezes);
+            let refused = total(&play_on(layout, |_| load, host), |it| it.refused);
+            assert_eq!(refused, 0.0, "{layout:?} {freezes} {load} {stall_ms}");
+        }
+    }
+}
+
+/// A rising load beside a standing backlog is just how an overload begins.
+#[test]
+#[should_panic(expected = "open bug V12: ")]
+fn nor_does_a_long_stall_as_the_load_begins() {
+    for layout in layouts_with_room() {
+        let all = play(layout, |_| 0.5, |ms| f32::from(!(500..1300).contains(&ms)));
+        let refused = total(&all, |it| it.refused);
+        assert!(refused == 0.0, "open bug V12: {layout:?} refused {refused}");
+    }
+}
+
+#[test]
+fn a_crowded_machine_refuses_nothing_of_a_load_that_it_carries() {
+    for layout in layouts() {
+        for added_ms in [0, 25, 45] {
+            let host = |ms| Host { added_ms, ..Host::stalled_if(is_jittering(ms), true) };
+            let all = play_on(layout, |ms| if ms < 8000 { 0.1 } else { 0.5 }, host);
+            assert_eq!(total(&all, |it| it.refused), 0.0, "{layout:?} {added_ms}");
+        }
+    }
+}
+
+#[test]
+fn an_overload_ends_with_its_cause_on_a_crowded_machine_too() {
+    for layout in layouts() {
+        for added_ms in [0, 25] {
+            let host = |ms| Host { added_ms, ..Host::stalled_if(is_jittering(ms), true) };
+            // Three times and half of what the stalls leave.
+            let all = play_on(layout, |ms| if OVERLOAD.contains(&ms) { 2.25 } else { 0.375 }, host);
+            let used =
+                total(&all[OVERLOAD], |it| it.taken) / layout.capacity / OVERLOAD.len() as f32;
+            let later = &all[OVERLOAD.end + 7000..];
+            let refusing = total(later, |it| it.refused.min(1)) / later.len() as f32;
+            let figures =
+                format!("{layout:?} {added_ms}: {used} {refusing} {}", longest_wait_ms(&all));
+            assert!(used > 0.6 && refusing < 0.03 && longest_wait_ms(&all) < 1500.0, "{figures}");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_loses_half_its_speed_under_a_steady_load_soon_holds_opens_back() {
+    for layout in layouts() {
+        let all = play(layout, |_| 0.8, |ms| if ms < 10_000 { 1.0 } else { 0.5 });
+        let [worst, settled] = [0, 20_000].map(|from| longest_wait_ms(&all[from..]));
+        assert!(worst < 2500.0 && settled < 300.0, "{layout:?}: {worst} {settled}");
     }
 }
 

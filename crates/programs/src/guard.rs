@@ -2,12 +2,13 @@
 
 use crate::orphans::OwnChild;
 use crate::processes::{end_sessions, keep_inhabited};
+use crate::tries::{Record, Tries};
 use rustix::process::Pid;
 use std::collections::{HashMap, HashSet};
 use std::io::{self, PipeWriter, Read, Write};
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, LazyLock, Mutex};
-use std::{fs::File, process::Stdio, thread, time::Duration};
+use std::{env, fs::File, process::Stdio, thread, time::Duration};
 use tokio::process::Command;
 
 /// How often the guard forgets the sessions that have emptied, whose ids may then be given out again.
@@ -15,6 +16,8 @@ const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// In a message, these stand in the place of a session's id.
 const GONE: u64 = 0;
 const SUCCEEDED: u64 = u64::MAX;
+/// The variable that tells the guard where the [`Tries`] are.
+const TRIES: &str = "QUORATE_GUARDED_TRIES";
 
 /// What has become of a start.
 #[derive(Clone, Copy)]
@@ -31,19 +34,26 @@ pub struct Locks {
     pub daemon: File,
     /// Each program inherits a shared lock on it, which lasts if its keeper and the guard are killed.
     pub programs: File,
+    /// None is unfinished. They tell of a process that has outlived its keeper, and closed that lock.
+    pub tries: Tries,
 }
 
 /// The way to the guard. It acts once the last clone has gone.
 #[derive(Clone)]
 pub struct Guard {
     pipe: Arc<PipeWriter>,
-    programs: Option<Arc<File>>,
+    programs: Option<Arc<(File, Tries)>>,
 }
 
 impl Guard {
     /// `command` must call [`stand_guard`], and outlast the signals that ask a process to stop.
     pub fn start(mut command: Command, locks: Option<Locks>) -> io::Result<(Self, OwnChild)> {
-        let (lock, programs) = locks.map(|it| (it.daemon, it.programs.into())).unzip();
+        command.env_remove(TRIES);
+        if let Some(Locks { tries, .. }) = &locks {
+            tries.clear()?;
+            command.env(TRIES, &tries.0);
+        }
+        let (lock, programs) = locks.map(|it| (it.daemon, (it.programs, it.tries).into())).unzip();
         let (reader, writer) = io::pipe()?;
         command.stdin(reader).stdout(lock.map_or(Stdio::null(), Stdio::from)).process_group(0);
         Ok((Self { pipe: writer.into(), programs }, OwnChild::spawn(&mut command)?))
@@ -51,10 +61,14 @@ impl Guard {
 
     /// A lock of its own for one program, which can be lifted without the others.
     pub(crate) fn lock_for_program(&self) -> io::Result<Option<File>> {
-        let Some(file) = &self.programs else { return Ok(None) };
+        let Some((file, _)) = self.programs.as_deref() else { return Ok(None) };
         let own = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
         own.try_lock_shared()?;
         Ok(Some(own))
+    }
+
+    pub(crate) fn record(&self, start: u64) -> io::Result<Option<Record>> {
+        self.programs.as_deref().map(|(_, tries)| tries.begin(start)).transpose()
     }
 
     /// It does not allocate.
@@ -91,4 +105,8 @@ pub fn stand_guard() {
     keep_inhabited(&mut sessions);
     sessions.extend(running.values());
     end_sessions(sessions);
+    if let Some(tries) = env::var_os(TRIES) {
+        // The next daemon judges whatever record this fails to settle.
+        _ = Tries(tries.into()).close(|start| running.contains_key(&start));
+    }
 }

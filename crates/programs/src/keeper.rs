@@ -22,11 +22,12 @@ use std::{io, mem, ptr::null_mut};
 
 /// Makes this process the keeper, and returns only in the process that is to run the program.
 /// The program's status is written to `report`, which is closed once the stand-in has gone.
+/// The keeper deletes the file `record` once nothing of the program is left.
 ///
 /// # Safety
 ///
 /// Call it only between a fork and an exec.
-pub(crate) unsafe fn step_in(report: BorrowedFd<'_>) -> io::Result<()> {
+pub(crate) unsafe fn step_in(report: BorrowedFd<'_>, record: Option<&CStr>) -> io::Result<()> {
     // SAFETY: these are system calls, and each pointer is to a local value.
     unsafe {
         let (daemon, mut all, mut before) = (libc::getppid(), mem::zeroed(), mem::zeroed());
@@ -37,7 +38,7 @@ pub(crate) unsafe fn step_in(report: BorrowedFd<'_>) -> io::Result<()> {
         checked(libc::sigprocmask(libc::SIG_SETMASK, &all, &mut before))?;
         if let stand_in @ 1.. = checked(libc::fork())? {
             settle_as(c"keeper", report);
-            keep(daemon, stand_in);
+            keep(daemon, stand_in, record);
         }
         if let program @ 1.. = checked(libc::fork())? {
             settle_as(c"stand-in", report);
@@ -68,7 +69,7 @@ unsafe fn settle_as(name: &CStr, report: BorrowedFd<'_>) {
 }
 
 /// Collects its children until none is left. It passes on the signals that the stand-in cannot catch.
-unsafe fn keep(daemon: pid_t, mut stand_in: pid_t) -> ! {
+unsafe fn keep(daemon: pid_t, mut stand_in: pid_t, record: Option<&CStr>) -> ! {
     let (mut status, mut was_stopped) = (0, false);
     // SAFETY: these are system calls, and each pointer is to a local value.
     unsafe {
@@ -92,6 +93,9 @@ unsafe fn keep(daemon: pid_t, mut stand_in: pid_t) -> ! {
                 stand_in = 0;
                 libc::close(REPORT);
             }
+        }
+        if let Some(record) = record {
+            libc::unlink(record.as_ptr());
         }
         libc::_exit(0)
     }

@@ -6,6 +6,7 @@
 //!
 //! A process that detaches itself as a daemon does is still a descendant of the tree's keeper. Once its
 //! program has succeeded, it has left the tree. If the keeper is killed, the daemon can [take its place](adopt_orphans).
+//! If both are killed, the next daemon learns that from their [`Tries`].
 //! `journal/clients/one-runner-of-programs.md` has the reasons for this design.
 
 mod guard;
@@ -15,8 +16,10 @@ mod line;
 mod orphans;
 mod processes;
 mod tree;
+mod tries;
 
 pub use guard::{Guard, Locks, stand_guard};
 pub use line::one_line;
 pub use orphans::{OwnChild, adopt_orphans};
 pub use tree::{Ended, Tree};
+pub use tries::{Tries, Unfinished};

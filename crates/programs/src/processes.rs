@@ -6,6 +6,8 @@ use std::{fs, io, thread, time::Duration};
 
 const FIRST_LOOK: Duration = Duration::from_millis(2);
 const LAST_LOOK: Duration = Duration::from_millis(250);
+/// One of a thread's flags.
+const PF_EXITING: u32 = 4;
 
 /// Kills a process and its descendants, parents first.
 pub fn end_family(first: Pid) {
@@ -79,6 +81,8 @@ pub struct Process {
     /// In ticks since the machine started.
     pub began: u64,
     is_dead: bool,
+    /// Of the one thread whose id this is. It stays set once that has ended.
+    pub is_exiting: bool,
 }
 
 impl Process {
@@ -86,7 +90,7 @@ impl Process {
         Self::parse(id, &fs::read(format!("/proc/{id}/stat")).ok()?)
     }
 
-    fn parse(id: i32, stat: &[u8]) -> Option<Self> {
+    pub fn parse(id: i32, stat: &[u8]) -> Option<Self> {
         // The name before the state may hold anything, brackets too.
         let after_name = stat.rsplit(|byte| *byte == b')').next()?;
         let fields = Vec::from_iter(str::from_utf8(after_name).ok()?.split_whitespace());
@@ -94,7 +98,9 @@ impl Process {
         // The state is that of the first thread alone, which may end before the others.
         let is_dead = matches!(*fields.first()?, "Z" | "X") && number(17)? <= 1;
         let (parent, group, session) = (number(1)?, number(2)?, number(3)?);
-        Some(Self { id, parent, group, session, began: fields.get(19)?.parse().ok()?, is_dead })
+        let is_exiting = fields.get(6)?.parse::<u32>().ok()? & PF_EXITING != 0;
+        let began = fields.get(19)?.parse().ok()?;
+        Some(Self { id, parent, group, session, began, is_dead, is_exiting })
     }
 }
 
@@ -106,7 +112,7 @@ pub fn all_processes() -> impl Iterator<Item = Process> {
 }
 
 /// Without the dead, which stay in their sessions until some parent reaps them.
-fn running_processes() -> Vec<Process> {
+pub fn running_processes() -> Vec<Process> {
     all_processes().filter(|it| !it.is_dead).collect()
 }
 

@@ -7,6 +7,7 @@ use crate::guard::{Guard, News};
 use crate::keeper;
 use crate::orphans::OwnChild;
 use crate::processes::{end_family, end_sessions};
+use crate::tries::Record;
 use quorate_planted::planted;
 use rustix::process::{Pid, Signal, kill_process_group, setsid};
 use std::hash::{BuildHasher, RandomState};
@@ -46,6 +47,7 @@ struct Session {
     keeper: OwnChild,
     /// The program's processes share it.
     lock: Option<File>,
+    record: Option<Record>,
     /// What the guard knows it by. A start that fails never tells its caller the process id.
     start: u64,
     guard: Option<Guard>,
@@ -57,8 +59,17 @@ struct Session {
 
 impl Tree {
     /// The guard knows of it before the program runs, whenever this process is killed.
+    pub fn start(command: Command, guard: Option<Guard>) -> io::Result<Self> {
+        Ok(Self::start_if(command, guard, || true)?.expect("it may start"))
+    }
+
+    /// The same, unless `may_start` refuses. That is asked after all that can wait for a disk.
     #[expect(unsafe_code, reason = "the standard library has no safe way to start a session")]
-    pub fn start(mut command: Command, guard: Option<Guard>) -> io::Result<Self> {
+    pub fn start_if(
+        mut command: Command,
+        guard: Option<Guard>,
+        may_start: impl FnOnce() -> bool,
+    ) -> io::Result<Option<Self>> {
         let (start, own) = (RandomState::new().hash_one(()), guard.clone());
         let (reader, writer) = io::pipe()?;
         let report = pipe::Receiver::from_owned_fd(reader.into())?;
@@ -66,20 +77,29 @@ impl Tree {
         let lock = guard.as_ref().map_or(Ok(None), Guard::lock_for_program)?;
         let inherited =
             lock.as_ref().map(File::as_raw_fd).filter(|_| !planted!("payer-inherits-no-lock"));
+        let record = guard.as_ref().map_or(Ok(None), |it| it.record(start))?;
+        if !may_start() {
+            record.iter().for_each(Record::remove);
+            return Ok(None);
+        }
+        let kept = record.clone();
         let enlist = move || {
             let session = setsid()?;
             own.iter().try_for_each(|guard| guard.tell(start, News::Began(session)))?;
             // SAFETY: this runs between the fork and the exec.
-            unsafe { keeper::step_in(writer.as_fd()) }?;
+            unsafe { keeper::step_in(writer.as_fd(), kept.as_ref().map(Record::path)) }?;
             inherited.into_iter().try_for_each(keeper::bequeath)
         };
         // SAFETY: `enlist` only makes system calls, and neither allocates nor takes a lock.
-        let mut keeper = OwnChild::spawn(unsafe { command.pre_exec(enlist) })
-            .inspect_err(|_| guard.iter().for_each(|guard| _ = guard.tell(start, News::Gone)))?;
+        let mut keeper =
+            OwnChild::spawn(unsafe { command.pre_exec(enlist) }).inspect_err(|_| {
+                record.iter().for_each(Record::remove);
+                guard.iter().for_each(|guard| _ = guard.tell(start, News::Gone));
+            })?;
         let pipes = (keeper.stdin.take(), keeper.stdout.take());
         let session =
-            Session { keeper, lock, start, guard, report, status: Vec::new(), resumptions };
-        Ok(Self { pipes, root: Some(Root::Kept(session.into())) })
+            Session { keeper, lock, record, start, guard, report, status: Vec::new(), resumptions };
+        Ok(Some(Self { pipes, root: Some(Root::Kept(session.into())) }))
     }
 
     /// It keeps the terminal, and so also gets the signals that are typed there.
@@ -179,12 +199,14 @@ impl Session {
     fn end(self) {
         end_sessions([self.keeper.pid().as_raw_pid()].into());
         self.keeper.end_orphans();
+        self.record.iter().for_each(Record::remove);
         self.tell(News::Gone);
     }
 
-    /// Without the lock and the keeper, a helper that has detached itself is no longer part of the tree.
+    /// Without the lock, the record and the keeper, a helper that has detached itself is no longer part of the tree.
     async fn leave_to_guard(&mut self) -> io::Result<()> {
         self.lock.iter().try_for_each(File::unlock)?;
+        self.record.iter().for_each(Record::remove);
         self.keeper.kill().await?;
         self.tell(News::Succeeded);
         Ok(())

@@ -8,6 +8,7 @@ pub use committee::{CommitteeView, Revocation};
 
 use crate::dating::Dating;
 use crate::fleet::{Node, RosterHistory};
+use crate::majority::is_majority;
 use crate::proof::{Certificate, Chain};
 use crate::stream::{Bookmark, Located, Notices, Outcomes};
 use crate::{
@@ -507,7 +508,7 @@ impl OlderRoster {
     /// Whether a write-off of `named`, after that of `gone`, would take its majority for good.
     pub fn would_end(&self, gone: &BTreeSet<NodeId>, named: &BTreeSet<NodeId>) -> bool {
         let standing = self.nodes.iter().filter(|node| !gone.contains(node));
-        let are_most = |count: usize| 2 * count > self.nodes.len();
+        let are_most = |count: usize| is_majority(count, self.nodes.len());
         are_most(standing.clone().count())
             && !are_most(standing.filter(|node| !named.contains(node)).count())
     }

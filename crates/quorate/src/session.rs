@@ -101,6 +101,11 @@ impl Session {
         Ok(())
     }
 
+    /// Fails if neither the options, the environment nor the profile names a key.
+    pub fn check_key_is_chosen(&self) -> Result<()> {
+        any(&self.key_specs).map(drop)
+    }
+
     /// The one key that this command is about. Its public half is enough.
     pub fn public_key(&self) -> Result<PublicKey> {
         match any(&self.key_specs)? {

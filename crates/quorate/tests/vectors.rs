@@ -15,6 +15,8 @@ mod reports;
 mod rules;
 #[path = "vectors/signed_reads.rs"]
 mod signed_reads;
+#[path = "vectors/vouchers.rs"]
+mod vouchers;
 
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{Scalar, scalar::clamp_integer};

@@ -12,6 +12,7 @@ use axum::body::{Body, HttpBody};
 use axum::http::Request;
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
+use quorate_flow::Asker;
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -62,6 +63,7 @@ struct State {
     /// Since when every turn has ended with input left over.
     behind_since: Option<Instant>,
     allowance: Allowance,
+    asker: Asker,
 }
 
 /// One poll of the connection.
@@ -100,6 +102,11 @@ impl Connection {
     pub fn unread_for(&self, now: Instant) -> Duration {
         let since = self.0.upgrade().and_then(|meter| meter.lock().behind_since);
         since.map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
+    }
+
+    /// See [`Asker::is_modest`].
+    pub fn is_modest(&self, now: Instant) -> bool {
+        self.0.upgrade().is_some_and(|meter| meter.lock().asker.is_modest(now))
     }
 
     /// See [`Allowance::take`].

@@ -27,23 +27,9 @@ pub(crate) fn page(intake: &Intake, gauges: &Gauges) -> String {
         Metric::new("quorate_api_failures_total", help, count as f64).labelled("code", code)
     }));
     metrics.extend(by_credential(&gauges.credentials));
-    let mut page = String::new();
-    let mut family = "";
-    for Metric { name, help, label, value } in metrics {
-        if name != family {
-            let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-            page += &format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
-            family = name;
-        }
-        let label = label.map(|(label, text)| format!("{{{label}=\"{}\"}}", escape(&text)));
-        page += &format!("{name}{} {value}\n", label.unwrap_or_default());
-    }
+    let mut page = quorate_metrics::page(metrics);
     intake.waits.write(&mut page);
     page
-}
-
-fn escape(label: &str) -> String {
-    label.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }
 
 fn by_credential(credentials: &Credentials) -> Vec<Metric> {

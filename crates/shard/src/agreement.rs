@@ -2,6 +2,7 @@
 
 use quorate_consensus::{Index, Membership};
 use quorate_protocol::NodeId;
+use quorate_protocol::majority::is_majority;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -49,7 +50,7 @@ impl Agreement {
             |hash| membership.voters.iter().filter(|voter| hashes.get(voter) == Some(hash)).count();
         match hashes.values().filter(|hash| *hash != own).map(support).max() {
             None => Verdict::Agreed,
-            Some(most) if most > membership.voters.len() / 2 => Verdict::Outvoted,
+            Some(most) if is_majority(most, membership.voters.len()) => Verdict::Outvoted,
             Some(_) => Verdict::Disputed,
         }
     }

@@ -32,7 +32,7 @@ impl Group {
         self.lineage <= placement.lineage && self.lineage != placement.log()
     }
 
-    /// Of the nodes that could stand in for a dead replica, every leader of the shard prefers the lowest.
+    /// A node's rank as a stand-in for a dead replica. Every leader of the shard prefers the lowest.
     pub fn rank_as_stand_in(self, node: NodeId) -> u64 {
         xxh3_64_with_seed(&node.to_le_bytes(), self.shard.into())
     }

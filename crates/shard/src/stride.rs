@@ -10,7 +10,7 @@ use std::ops::Range;
 
 /// The most entries that a follower lets wait.
 pub(crate) const STRIDE_ENTRIES: Index = 64;
-/// It applies at least this often, so a quiet follower applies each entry as it comes.
+/// A follower applies at least this often, so a quiet one applies each entry as it comes.
 const STRIDE_MS: u64 = 200;
 
 /// What a node applies of its strides in one step. That takes up to a third of a millisecond, for which

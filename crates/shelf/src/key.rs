@@ -27,10 +27,14 @@ impl Key {
         self.derive("quorate/1/shelf-table", &Hash::of(text))
     }
 
-    /// `id` must be a hash of `text`.
-    pub(crate) fn seal(&self, id: &Hash, text: &mut Vec<u8>) {
-        let sealed = self.for_piece(id).seal_in_place_append_tag(zero(), Aad::empty(), text);
-        sealed.expect("a piece is far smaller than the cipher's limit");
+    /// Seals the bytes from `start` on, where they lie. `id` must be a hash of them.
+    pub(crate) fn seal(&self, id: &Hash, bytes: &mut Vec<u8>, start: usize) {
+        let tag = self.for_piece(id).seal_in_place_separate_tag(
+            zero(),
+            Aad::empty(),
+            &mut bytes[start..],
+        );
+        bytes.extend(tag.expect("a piece is far smaller than the cipher's limit").as_ref());
     }
 
     /// None if the bytes were not sealed under this key and id.

@@ -52,8 +52,10 @@ impl Pack {
         children: &[PackRef],
         height: u8,
     ) -> Self {
-        let mut body = Vec::with_capacity(entries.iter().map(|it| it.len() + 8).sum());
-        let (mut blocks, mut text, mut rest, mut next) = (Vec::new(), Vec::new(), entries, first);
+        // It has room for the table too, so that a pack takes fresh memory only once.
+        let bytes: usize = entries.iter().map(|it| it.len() + 8).sum();
+        let mut body = Vec::with_capacity(bytes + bytes / 256 + 128 * (2 + children.len()));
+        let (mut blocks, mut rest, mut next) = (Vec::new(), entries, first);
         while !rest.is_empty() {
             let mut bytes = 0;
             let is_last = |entry: &Bytes| {
@@ -61,19 +63,18 @@ impl Pack {
                 bytes >= BLOCK_BYTES
             };
             let count = rest.iter().position(is_last).map_or(rest.len(), |at| at + 1);
-            text.clear();
-            append(&&rest[..count], &mut text);
-            let (hash, start) = (Hash::of(&text), body.len() as u64);
-            key.seal(&hash, &mut text);
-            body.extend_from_slice(&text);
+            let start = body.len();
+            append(&&rest[..count], &mut body);
+            let hash = Hash::of(&body[start..]);
+            key.seal(&hash, &mut body, start);
             let entries = next..next + count as u64;
             (next, rest) = (entries.end, &rest[count..]);
-            blocks.push(Block { entries, place: start..body.len() as u64, hash });
+            blocks.push(Block { entries, place: start as u64..body.len() as u64, hash });
         }
         let mut table = vec![VERSION];
         append(&Table { blocks, children: children.to_vec() }, &mut table);
         let id = key.id_of(&table);
-        key.seal(&id, &mut table);
+        key.seal(&id, &mut table, 0);
         let head = [&id.0, &table[..]].concat();
         let reference = PackRef {
             first,
@@ -84,14 +85,15 @@ impl Pack {
             size: (head.len() + body.len()) as u64,
             hash: Hash::of(&head),
         };
-        Self { reference, object: [head, body].concat().into() }
+        body.splice(..0, head);
+        Self { reference, object: body.into() }
     }
 
     /// None unless these are the very bytes of that pack.
     pub(crate) fn check(key: &Key, reference: PackRef, object: Bytes) -> Option<Self> {
         let (head, body) = object.split_at_checked(reference.table_bytes as usize)?;
         let table = Table::open(key, &reference, head)?;
-        let is_sound = table.blocks.iter().all(|it| it.open(key, body, 0).is_some());
+        let is_sound = table.blocks.iter().all(|it| it.text(key, body, 0).is_some());
         (is_sound && object.len() as u64 == reference.size).then_some(Self { reference, object })
     }
 }
@@ -107,8 +109,11 @@ impl Table {
 impl Block {
     /// `stretch` is the part of the pack's blocks that begins at `offset`.
     pub fn open(&self, key: &Key, stretch: &[u8], offset: u64) -> Option<Vec<Bytes>> {
+        postcard::from_bytes(&self.text(key, stretch, offset)?).ok()
+    }
+
+    fn text(&self, key: &Key, stretch: &[u8], offset: u64) -> Option<Vec<u8>> {
         let place = (self.place.start - offset) as usize..(self.place.end - offset) as usize;
-        let text = key.open(&self.hash, stretch.get(place)?)?;
-        (Hash::of(&text) == self.hash).then(|| postcard::from_bytes(&text).ok())?
+        key.open(&self.hash, stretch.get(place)?).filter(|text| Hash::of(text) == self.hash)
     }
 }

@@ -1,8 +1,8 @@
 //! A quick, fixed share of the seeds. The `seeds` example runs any number.
 
 use quorate_sim::{
-    FIRST_SEED_WITH_A_SHELF, Losses, Theme, kinds_of_fault, scenario_of, simulate, simulate_all,
-    theme_of,
+    FIRST_SEED_WITH_A_SHELF, FIRST_SEED_WITH_TRAPS, Losses, Theme, kinds_of_fault, scenario_of,
+    simulate, simulate_all, theme_of,
 };
 
 /// What these seeds must meet, or the checker has had nothing to judge.
@@ -80,8 +80,28 @@ fn sixty_seeds_with_a_shelf_pass_and_meet_everything() {
 }
 
 #[test]
+fn seeds_with_traps_pass_and_meet_each_several_times() {
+    let (mut total, mut seeds) = (quorate_sim::Summary::default(), FIRST_SEED_WITH_TRAPS..);
+    for (kind, name, times) in [
+        ("foreign", "withheld", 2),
+        ("foreign", "compared", 10),
+        ("deferrals", "Clear", 1),
+        ("deferrals", "Revoked", 1),
+        ("verdicts", "Mixed", 20),
+        ("runs", "crashes_after_rolls", 10),
+    ] {
+        while total.get(kind, name) < times {
+            assert!(seeds.start < FIRST_SEED_WITH_TRAPS + LAST_SEED, "too few {name}:\n{total}");
+            let (more, failed) = simulate_all(seeds.by_ref().take(MORE_AT_ONCE), 3);
+            assert_eq!(failed, [0; 0], "these seeds failed");
+            total.merge(more);
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..10 {
+    for seed in (0..10).chain((FIRST_SEED_WITH_TRAPS..).take(4)) {
         assert_eq!(simulate(seed), simulate(seed));
     }
 }

@@ -108,7 +108,7 @@ pub struct Group {
     /// Set until the history is whole: the runs up to this index are among what is still to be copied.
     #[serde(skip)]
     pub missing_runs_through: Option<u64>,
-    /// Only a group that is whole has this.
+    /// How far back the archive reaches, if that may be before the base. Only a group that is whole has this.
     #[serde(skip)]
     pub shelved: Option<Shelved>,
 }
@@ -116,7 +116,7 @@ pub struct Group {
 /// The fields of groups that format 1 did not have. They follow the rest, if there are any.
 type Additions = Vec<(GroupId, Arc<Vec<CopiedSegment>>, Option<u64>)>;
 
-/// The marks follow those, and the shelved groups come last, if there are any.
+/// Encodes the groups, then their `Additions`, the marks and the shelved groups. Empty lists at the end are left out.
 pub fn encode_catalog(Catalog { groups, marks, .. }: &Catalog) -> Vec<u8> {
     let additions = groups.iter().map(|(id, it)| (*id, it.copied.clone(), it.missing_runs_through));
     let additions: Additions = additions.filter(|it| !it.1.is_empty() || it.2.is_some()).collect();
@@ -128,7 +128,7 @@ pub fn encode_catalog(Catalog { groups, marks, .. }: &Catalog) -> Vec<u8> {
     }
 }
 
-/// Gives no bytes if no group is shelved.
+/// Encodes the shelved groups. Gives no bytes if there are none.
 pub fn encode_shelved(groups: &Groups) -> Vec<u8> {
     let shelved = Vec::from_iter(groups.iter().filter_map(|(id, it)| Some((id, it.shelved?))));
     if shelved.is_empty() { Vec::new() } else { encode(&shelved) }
@@ -171,19 +171,20 @@ pub type Extents = BTreeMap<GroupId, Extent>;
 pub struct Catalog {
     pub groups: Groups,
     pub tail: Extents,
-    /// Of the files that the store has inherited.
+    /// The marks of the files that the store has inherited, which tell them from a peer's of the same name.
     pub marks: Arc<Marks>,
     pub rolls: Option<Rolls>,
-    /// It was read from a head without its roll, so the lists lack all that came before that head.
+    /// Whether the catalog was read from a head without its roll, so that the lists lack all that came before that
+    /// head.
     pub is_outline: bool,
     /// Files that a group has let go. Another group may still need a segment among them.
     released: Vec<FileName>,
-    /// Those among the files taken from `released` since the last seal that have a mark.
+    /// The files with a mark that were taken from `released` since the last seal.
     released_with_marks: Vec<FileName>,
 }
 
 impl Group {
-    /// The same without the lists that grow with its history.
+    /// A copy of the group without the lists that grow with its history.
     pub fn outline(&self) -> Self {
         let (spans, volumes, copied) = Default::default();
         Self { spans, volumes, copied, ..self.clone() }
@@ -208,7 +209,7 @@ impl Group {
         shared.map(FileName::Segment).chain(self.own_files())
     }
 
-    /// Those that no other group has a share in.
+    /// The files in which no other group has a share.
     fn own_files(&self) -> impl Iterator<Item = FileName> {
         let checkpoints = self.base.iter().chain(&self.checkpoints);
         (self.copied.iter().map(|segment| FileName::Segment(segment.number)))
@@ -242,7 +243,7 @@ impl Group {
 
     /// The entries that it reads from a segment that was copied from a peer.
     pub fn copied_into(&self, segment: u64) -> Option<Range<u64>> {
-        // They were copied, and so numbered, from the newest to the oldest.
+        // Segments were copied, and so numbered, from the newest to the oldest.
         let at = self.copied.binary_search_by(|it| segment.cmp(&it.number)).ok()?;
         let Range { start, end } = self.copied[at].indexes;
         Some(start.max(self.indexes().start)..end)
@@ -362,7 +363,7 @@ impl Catalog {
         shared.chain(own)
     }
 
-    /// The roll of which this is a copy, if it is needed.
+    /// The roll of which the file `name` is a copy, if that roll is needed.
     pub fn roll(&self, name: FileName) -> Option<RollFile> {
         self.rolls?.files().find(|file| file.names().any(|it| it == name))
     }
@@ -537,7 +538,7 @@ impl Catalog {
         names.iter().for_each(|name| _ = Arc::make_mut(&mut self.marks).remove(name));
     }
 
-    /// For a file that a group has let go.
+    /// Whether a file that one group has let go is needed by no other.
     fn is_unneeded(&self, name: FileName) -> bool {
         !matches!(name, FileName::Segment(segment) if self.needs_segment(segment))
     }

@@ -45,7 +45,7 @@ pub fn write(dir: &Dir, number: u64, state: &[u8]) -> io::Result<()> {
     write_as(dir, FileName::Checkpoint(number), state)
 }
 
-/// The same for any file of this form.
+/// Like `write`, for any file that has the form of a checkpoint.
 pub fn write_as(dir: &Dir, name: FileName, state: &[u8]) -> io::Result<()> {
     let file = dir.create(name)?;
     let (mut offset, mut buffer) = (0, preamble());
@@ -72,7 +72,7 @@ pub fn read(dir: &Dir, number: u64, part: Range<u64>) -> Result<Vec<u8>, Error> 
     read_as(dir, FileName::Checkpoint(number), part)
 }
 
-/// The same from any file of this form.
+/// Like `read`, for any file that has the form of a checkpoint.
 pub fn read_as(dir: &Dir, name: FileName, part: Range<u64>) -> Result<Vec<u8>, Error> {
     let file = dir.open(name)?;
     let mut state = Vec::new();

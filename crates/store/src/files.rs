@@ -79,7 +79,7 @@ pub enum FileName {
 }
 
 impl FileName {
-    /// Nothing, if no store has a file of this name.
+    /// Reads a file's name. Gives `None` if no store has a file of this name.
     pub fn parse(text: &str) -> Option<Self> {
         let (digits, ending) = text.split_once('.')?;
         let number = digits.parse::<u64>().ok().filter(|n| *n < 1 << 60)?;
@@ -137,12 +137,12 @@ pub struct Dir {
     /// See [`Store::write_summaries`](crate::Store::write_summaries).
     pub writes_summaries: bool,
     suspects: Arc<Mutex<BTreeSet<FileName>>>,
-    /// The catalog's, for every thread that opens files.
+    /// The catalog's marks, shared with every thread that opens files.
     marks: Arc<Mutex<Marks>>,
     /// Files that have turned out to be another store's, whatever their marks.
     disowned: Arc<Mutex<BTreeSet<FileName>>>,
     pub unread: Unread,
-    /// Both lanes write the twin of the open segment.
+    /// Held while a twin is written, since the log's writes and background jobs both write the open segment's.
     pub writing_twin: Arc<Mutex<()>>,
 }
 
@@ -184,7 +184,8 @@ impl Dir {
         Self { suspects: Arc::default(), ..self.clone() }
     }
 
-    /// A draft is never inherited. With a mark it would be thrown away and begun again for ever.
+    /// Has files checked against these marks when they are opened. Drafts are left out: a draft is never inherited, and
+    /// with a mark it would be thrown away and begun again for ever.
     pub fn expect_marks(&self, marks: &Marks) {
         let inherited = marks.iter().filter(|(name, _)| !matches!(name, FileName::Draft(_)));
         locked(&self.marks).extend(inherited);
@@ -194,7 +195,7 @@ impl Dir {
         locked(&self.marks).get(&name).copied()
     }
 
-    /// These do not open, so nothing in them is salvaged.
+    /// The files that have turned out to be another store's. They do not open, so nothing in them is salvaged.
     pub fn disowned(&self) -> MutexGuard<'_, BTreeSet<FileName>> {
         locked(&self.disowned)
     }
@@ -217,7 +218,7 @@ impl Dir {
         self.disk.create(&self.path_of(name))
     }
 
-    /// A segment's twin goes with it.
+    /// Removes a file. A segment's twin goes with it.
     pub fn remove(&self, name: FileName) -> io::Result<()> {
         if let FileName::Segment(number) = name {
             self.remove(FileName::Twin(number))?;
@@ -265,7 +266,7 @@ impl Dir {
         Ok(OpenFile { dir: self.clone(), name, file })
     }
 
-    /// Does not check the preamble.
+    /// Opens a file that must exist, without checking its preamble.
     pub fn open_unchecked(&self, name: FileName) -> Result<OpenFile, Error> {
         self.open_any(name)?.if_own()
     }
@@ -367,7 +368,7 @@ impl OpenFile {
         self.read_with(Gaps::Fail, offset, len)
     }
 
-    /// Has zeros for the blocks that the drive cannot read, so that checksums tell what they cost.
+    /// Like `read`, with zeros for the blocks that the drive cannot read, so that checksums tell what those cost.
     pub fn read_what_is_left(&self, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
         self.read_with(Gaps::AreZeros, offset, len)
     }

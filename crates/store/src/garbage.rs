@@ -10,10 +10,11 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 #[derive(Clone, Debug, Default)]
 pub struct Pin(Arc<()>);
 
-/// Keeps only the files that are in it, so a slow backup holds up nothing that was written later.
+/// A set of files that are not to be deleted. Unlike a pin it keeps only those, so a slow backup holds up nothing that
+/// was written later.
 pub type Hold = Arc<Mutex<BTreeSet<FileName>>>;
 
-/// Passed once a batch is durable, and the readers that began before it have gone.
+/// A point that is passed once a batch is durable, and the readers that began before it have gone.
 pub struct Fence(Weak<()>);
 
 impl Fence {
@@ -26,7 +27,7 @@ impl Fence {
 pub struct Garbage {
     /// Files that no record names, or ever did.
     unnamed: Vec<FileName>,
-    /// Oldest first.
+    /// The files that changes have let go, oldest first.
     released: Vec<Release>,
     current: Pin,
     holds: Mutex<Vec<Weak<Mutex<BTreeSet<FileName>>>>>,

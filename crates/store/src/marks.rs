@@ -20,7 +20,7 @@ pub fn of_frame(payload: &[u8]) -> u64 {
     checksum(payload, (0, 0))
 }
 
-/// Nothing, if that frame is damaged.
+/// A file's mark, or `None` if the frame that gives it is damaged.
 pub fn read(file: &OpenFile) -> Result<Option<u64>, Error> {
     let file = OpenFile { dir: file.dir.unsuspecting(), ..file.clone() };
     unless_damaged(match file.name {
@@ -47,7 +47,8 @@ pub fn learn(dir: &Dir, catalog: &mut Catalog) -> Result<(), Error> {
     Ok(())
 }
 
-/// A segment is judged by its inspection, which compares its end with the head of the next.
+/// Whether a checkpoint or a volume contradicts the catalog. A segment is judged by its inspection instead, which
+/// compares its end with the head of the next.
 fn is_another(file: &OpenFile, group: &Group) -> Result<bool, Error> {
     let mut checkpoints = group.base.iter().chain(&group.checkpoints);
     if let Some(own) = checkpoints.find(|it| file.name == FileName::Checkpoint(it.number)) {

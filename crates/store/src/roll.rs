@@ -30,7 +30,8 @@ use std::sync::Arc;
 
 /// No peer has a roll. A head has as many sources: its segment, its twin, and the segment before.
 pub const COPIES: u64 = 3;
-/// No number is encoded so. A release that knows no rolls therefore stops, and takes no file for garbage.
+/// Begins a head that uses a roll. No number is encoded so, and a release that knows no rolls therefore stops, and
+/// takes no file for garbage.
 const PREFIX: &[u8] = &[0xff; 10];
 
 /// What the log records about a roll. Its copies have consecutive numbers.
@@ -38,7 +39,7 @@ const PREFIX: &[u8] = &[0xff; 10];
 pub struct RollFile {
     pub number: u64,
     pub size: u64,
-    /// Of its content, so that no other file of that number passes for it.
+    /// A checksum of the roll's content, so that no other file of that number passes for it.
     checksum: u64,
 }
 
@@ -51,11 +52,11 @@ impl RollFile {
 /// The rolls that a store needs.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Rolls {
-    /// The next head will use this one.
+    /// The roll that the next head will use.
     pub newest: RollFile,
-    /// The open segment's head uses this one.
+    /// The roll that the open segment's head uses.
     pub of_head: Option<RollFile>,
-    /// The head before it uses this one. Recovery may step back there, or make the newer head from it.
+    /// The roll that the head before uses. Recovery may step back there, or make the newer head from it.
     pub of_head_before: Option<RollFile>,
     /// Counts the changes other than appends. By it two outlines differ even if only their lists do.
     pub changes: u64,
@@ -96,7 +97,7 @@ enum Piece<T> {
 
 /// A group's lists as a head has them.
 type GroupPieces = (Vec<Piece<Span>>, Vec<Piece<Volume>>, Vec<Piece<CopiedSegment>>);
-/// Each group's, in the order of the groups, and the marks.
+/// The pieces of each group's lists, in the order of the groups, and those of the marks.
 type Pieces = (Vec<GroupPieces>, Vec<Piece<(FileName, u64)>>);
 /// The groups without their lists, each with its `missing_runs_through`.
 type Outline = Vec<(GroupId, Group, Option<u64>)>;

@@ -19,9 +19,9 @@ use std::sync::Arc;
 pub struct Snapshot {
     pub(crate) dir: Dir,
     pub(crate) entries: Entries,
-    /// By segment and location, in order.
+    /// The entries that no file has yet, by segment and location, in order.
     pub(crate) unwritten: Vec<((u64, Location), Bytes)>,
-    /// With its state, if that is not on disk yet.
+    /// The newest checkpoint, with its state if that is not on disk yet.
     pub(crate) checkpoint: Option<(CheckpointFile, Option<Bytes>)>,
     pub(crate) volumes: Arc<Vec<Volume>>,
     /// The runs that are in no volume yet, each with the index of its checkpoint.
@@ -42,7 +42,7 @@ impl Snapshot {
         self.is_whole
     }
 
-    /// The same, read as if it were whole, for a caller that knows that nobody has the rest.
+    /// This snapshot, read as if it were whole, for a caller that knows that nobody has the rest.
     pub fn taken_as_whole(self) -> Self {
         Self { is_whole: true, ..self }
     }
@@ -52,7 +52,7 @@ impl Snapshot {
         self.entries.indexes.start
     }
 
-    /// With no entries it is `first_index - 1`.
+    /// The index of the newest entry. With no entries it is `first_index - 1`.
     pub fn last_index(&self) -> u64 {
         self.entries.indexes.end - 1
     }
@@ -135,7 +135,7 @@ impl Snapshot {
         is_there.err().map(Err).into_iter().chain(self.copied_parts_after(after))
     }
 
-    /// The same among those that it has, for a caller that knows which it lacks.
+    /// Like `parts_after`, among the parts that the group has, for a caller that knows which it lacks.
     pub(crate) fn copied_parts_after(
         &self,
         after: u64,

@@ -23,7 +23,7 @@ use std::sync::{Arc, Mutex};
 /// A file, and the offset at which a block of it begins.
 type Place = (FileName, u64);
 
-/// Clones share their blocks.
+/// The blocks that the drive has failed to read. Clones share them.
 #[derive(Clone, Default)]
 pub struct Unread(Arc<Mutex<BTreeMap<Place, Held>>>);
 
@@ -88,7 +88,7 @@ impl Unread {
         locked(&self.0).range(blocks(name, offset, len)).next().is_some()
     }
 
-    /// For blocks that have been written, or are gone.
+    /// Forgets blocks that have been written, or are gone.
     pub fn forget(&self, name: FileName, offset: u64, len: u64) {
         locked(&self.0).extract_if(blocks(name, offset, len), |_, _| true).for_each(drop);
     }
@@ -97,7 +97,7 @@ impl Unread {
         self.forget(name, 0, u64::MAX);
     }
 
-    /// Twins and drafts are written again from the start, so nothing waits for their blocks.
+    /// Notes a failed read. Twins and drafts are written again from the start, so nothing waits for their blocks.
     fn note(&self, name: FileName, offset: u64) {
         if !matches!(name, FileName::Twin(_) | FileName::Draft(_)) {
             locked(&self.0).entry((name, block_of(offset))).or_default();
@@ -165,7 +165,7 @@ impl Unread {
         Ok(())
     }
 
-    /// Returns the block, once all of it is held.
+    /// Holds good bytes of an unread block. Returns the block, once all of it is held.
     fn hold(&self, name: FileName, at: u64, part: &[u8]) -> Option<[u8; BLOCK]> {
         let (mut all, mut whole) = (locked(&self.0), [0; BLOCK]);
         let held = all.entry((name, block_of(at))).or_default();

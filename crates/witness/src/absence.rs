@@ -48,13 +48,14 @@ pub(crate) fn show(cx: &mut Context, to: NodeId, shard: ShardId) -> Result<(), E
     Ok(())
 }
 
-/// The sender wins any conflict, as a newer roster would. If each has excused the other, the usual rule decides.
+/// Takes an offer from a node that has excused this one. The sender wins any conflict, as a newer roster would. If each
+/// has excused the other, the usual rule decides.
 pub(crate) fn handle_overruling(cx: &mut Context, from: NodeId, offer: Offer) -> Result<(), Error> {
     let roster = if is_absentee(cx, offer.shard, from) { offer.roster } else { u64::MAX };
     cx.learn(from, &Offer { roster, ..offer })
 }
 
-/// Once in each round of gossip.
+/// Asks to be taken back, if this node is excused and has caught up. Call it once in each round of gossip.
 pub(crate) fn ask_to_return(cx: &mut Context, fleet_shard: ShardId) {
     let witnessed = |shard| cx.ledgers.get(shard).witnessed.head;
     let absentees = cx.ledgers.view_of_held(fleet_shard, witnessed(fleet_shard)).absentees();

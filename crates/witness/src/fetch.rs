@@ -46,7 +46,7 @@ impl Fetches {
                 fetch.due = 0;
             }
         } else if fetch.failures > 0 {
-            // The first may have lost it, and this one may be in no roster to draw from.
+            // The first holder may have lost the records, and this one may be in no roster to draw from.
             fetch.holder = holder.or(fetch.holder);
         }
     }
@@ -113,7 +113,7 @@ pub(crate) fn advance(cx: &mut Context, changes: &Changes) {
     cx.fetches = Fetches { wanted, next_deadline };
 }
 
-/// The holder twice, and then the holder and a random witness in turn.
+/// Whom to ask next: the holder twice, and then the holder and a random witness in turn.
 fn choose_source(cx: &mut Context, shard: ShardId, fetch: &Fetch) -> NodeId {
     let is_holders_turn = fetch.failures == 0 || fetch.failures % 2 == 1;
     let holder = fetch.holder.filter(|&node| node != cx.peers.me && !cx.peers.is_suspected(node));

@@ -33,7 +33,7 @@ pub(crate) struct Gate {
     /// The ballot of the local copy when the gate opened.
     ballot: Ballot,
     poll: Poll,
-    /// Everyone who answers has stored that this is witnessed.
+    /// The prefix whose passage this gate announces. Everyone who answers has stored that it is witnessed.
     news: Option<Stamp>,
 }
 
@@ -54,7 +54,7 @@ impl Gate {
         Ok(Self { shard, stamp, ballot, poll: Poll::new(Ask::Announce(offer)), news: Some(stamp) })
     }
 
-    /// Has it go the way by which the gate before it has just passed, if that had to go round some nodes.
+    /// Has this gate go the way by which the one before it has just passed, if that had to go round some nodes.
     pub fn following(mut self, earlier: Option<&Self>) -> Self {
         earlier.into_iter().for_each(|it| self.poll.follow(&it.poll));
         self
@@ -67,6 +67,10 @@ impl Gate {
             self.close(cx);
         }
         Ok(outcome)
+    }
+
+    pub fn is_slow(&self, cx: &Context) -> bool {
+        self.poll.is_slow(cx)
     }
 
     pub fn close(&mut self, cx: &mut Context) {

@@ -8,6 +8,7 @@
 //! If its peers have witnessed one without them, it keeps them to itself, and stops once most say so.
 //! Its disk is then as it was, so it comes to the same end at every start.
 
+use quorate_protocol::majority::is_majority;
 use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_protocol::fleet::Order;
@@ -28,15 +29,15 @@ const ASK_EVERY_MS: u64 = 250;
 const PATIENCE_MS: u64 = 3000;
 
 pub(crate) struct Inheritance {
-    /// Those that give nodes up, and that no peer has shown to be live.
+    /// The orders from the start that give nodes up, and that no peer has shown to be live.
     orders: BTreeSet<u64>,
     /// What was witnessed of each ledger at the start.
     began: Vec<Rank>,
-    /// The peers that have witnessed a later sweep without them, and when the first said so.
+    /// The peers that have witnessed a later sweep without those orders, and when the first said so.
     dissenters: BTreeSet<NodeId>,
     doubted_at: Option<u64>,
     asked_at: BTreeMap<NodeId, u64>,
-    /// The last of each shard that had to wait, and its sender.
+    /// For each shard, the last offer that had to wait, and its sender.
     deferred: BTreeMap<ShardId, (NodeId, Offer)>,
 }
 
@@ -114,7 +115,7 @@ pub(crate) fn handle_inventory(
     let peers = Vec::from_iter(cx.fleet.newest().nodes().iter().map(|it| it.id).filter(is_peer));
     let against = peers.iter().filter(|it| own.dissenters.contains(it)).count();
     let has_waited = cx.now >= *own.doubted_at.get_or_insert(cx.now) + PATIENCE_MS;
-    if has_waited && (2 * against > peers.len() || against >= MOST_ASKED) {
+    if has_waited && (is_majority(against, peers.len()) || against >= MOST_ASKED) {
         tracing::error!("this disk holds an order that the fleet has gone on without");
         cx.ledgers.contradicted = Some(shard);
     }

@@ -16,5 +16,12 @@ resources:
   requests: { cpu: "2", memory: 4Gi }
   limits: { memory: 4Gi }
 
+# For a fleet with a shelf. The README has the steps.
+shelf:
+  # The name of a Secret that has `shelf.toml` and the files that it names.
+  secret: ""
+  # For each store that is a directory, a claim that all pods can write. It is mounted at /mnt/shelf/STORE.
+  claims: {}
+
 # The end of each pod's name in DNS. The roster keeps those names.
 clusterDomain: cluster.local

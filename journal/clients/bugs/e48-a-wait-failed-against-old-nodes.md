@@ -8,4 +8,4 @@
 
 **Fix.** If the first page is refused as invalid, the core asks for the whole history. That covers TypeScript too, and costs one more request against such a node.
 
-**Test.** [`test_old_nodes.py`](../../../clients/python/tests/test_old_nodes.py), in which a proxy answers as the old node does.
+**Test.** `test_old_nodes.py`, in which a proxy answers as the old node does.

@@ -18,7 +18,7 @@ That also covers a leader whose own checkpoints fall behind while it leads.
 | Let the index run ahead of the stored checkpoints | It would need a queue of tables in memory, each of them searched. A mistake there pays a reference twice, while a needless handover costs a moment |
 | Have such a node stand last in an election | It may have the only complete log, and a leader can fall behind without any election |
 
-If every replica has a backlog, opens with references still wait for a disk. `references_do_not_wait_if_every_replica_has_checkpoints_to_store` is expected to fail.
+If every replica had a backlog, opens with references still waited for a disk. Since 0.10.0, [outcomes stay in memory until the index has them](../../speed/the-shelf-at-the-peak.md#why-opens-waited), and `references_do_not_wait_if_every_replica_has_checkpoints_to_store` passes. The handover remains for a node that runs out of that memory.
 
 **Tests.** `past_seeds::a_successor_that_has_checkpoints_to_store_does_not_hold_up_references` was expected to fail. Its passing at first proved nothing: the other changes had shifted its one schedule, which then took 823 ms with the fix switched off.
 It now has eight seeds, and `a_leader_that_has_checkpoints_to_store…` has no election. These are the open's waits, in one build with the fix switched off and on.

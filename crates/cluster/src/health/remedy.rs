@@ -1,6 +1,7 @@
 //! The one thing to do next for a fleet that ails. `quorate fleet recover` does it, or says how.
 
 use super::{Health, ShardState};
+use quorate_protocol::majority::is_majority;
 use quorate_protocol::{NodeId, ShardId};
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -52,7 +53,9 @@ impl Health {
             Remedy::WriteOff { nodes: nodes.into_iter().collect() }
         } else if !self.missing_witnesses.is_empty() {
             Remedy::StartNodes { nodes: self.missing_witnesses.clone() }
-        } else if !awaited.is_empty() || 2 * left.saturating_sub(self.down.len()) <= self.nodes {
+        } else if !awaited.is_empty()
+            || !is_majority(left.saturating_sub(self.down.len()), self.nodes)
+        {
             let nodes = BTreeSet::from_iter(self.down.iter().copied().chain(awaited));
             Remedy::StartNodes { nodes: nodes.into_iter().collect() }
         } else if !lost.is_empty() {

@@ -1,6 +1,7 @@
 //! Whether some nodes may be stopped now, or even lose their disks.
 
 use super::{Health, ShardHealth, ShardState};
+use quorate_protocol::majority::{greatest_minority, is_majority};
 use quorate_protocol::{NodeId, ShardId};
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -36,7 +37,7 @@ impl Health {
         };
         let loses_majority = |roster: &BTreeSet<NodeId>| {
             nodes.iter().any(|node| roster.contains(node))
-                && 2 * roster.iter().filter(stays).count() <= roster.len()
+                && !is_majority(roster.iter().filter(stays).count(), roster.len())
         };
         let are_few = self.older_rosters.iter().chain([&self.roster]).any(loses_majority)
             || self.may_relapse && nodes.iter().any(|node| self.is_removed(*node));
@@ -58,7 +59,7 @@ impl Health {
     fn obstacle(&self, it: &ShardHealth, nodes: &[NodeId], loses_disks: bool) -> Option<Obstacle> {
         let ShardHealth { shard, ref replicas, .. } = *it;
         // Halfway through a move it has more replicas, and needs a majority of the old and of the new.
-        let minority = (replicas.len().min(self.replicas as usize).max(1) - 1) / 2;
+        let minority = greatest_minority(replicas.len().min(self.replicas as usize));
         let among = |nodes: &[NodeId]| replicas.iter().filter(|node| nodes.contains(node)).count();
         let voteless = [nodes, &it.missing, &it.leaving, &it.unsure, &it.unheard].concat();
         let copyless = among(&[&voteless[..], &it.copying, &self.damaged].concat());

@@ -42,7 +42,8 @@ pub(super) fn is_replaced(host: &Host, order: &Order) -> bool {
     nodes.iter().all(|node| last_for(host, *node) > (*made_ms, *until_ms))
 }
 
-/// By the orders themselves, since the host's standing lacks those taken in this step.
+/// The rank of the node's last drain. It is read from the orders themselves, since the host's standing lacks those
+/// taken in this step.
 fn last_for(host: &Host, node: NodeId) -> Rank {
     let ranks = host.witness.orders().filter_map(|signed| match &signed.order {
         Order::Drain { nodes, made_ms, until_ms } if nodes.contains(&node) => {

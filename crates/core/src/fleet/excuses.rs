@@ -33,7 +33,7 @@ struct Roll {
     next_survey_at: u64,
     /// The nodes without a replica that the last survey missed, and when the first of a run of surveys did.
     missed: BTreeMap<NodeId, u64>,
-    /// Those of them that have been missing for long enough, the longest first.
+    /// The missed nodes that have been missing for long enough, the longest first.
     long_gone: Vec<NodeId>,
     /// Excused nodes that have caught up.
     returned: BTreeSet<NodeId>,
@@ -53,10 +53,10 @@ impl Excuses {
 
 /// Once in each tick.
 pub(crate) fn update(host: &mut Host, shards: &Shards) {
-    host.excuses.due.clear();
+    host.fleet.excuses.due.clear();
     let served = Vec::from_iter(shards.iter().filter(|(_, it)| it.serves()).map(|(id, _)| *id));
     if !served.contains(&host.fleet_shard) {
-        host.excuses.roll = Roll::default();
+        host.fleet.excuses.roll = Roll::default();
     }
     if served.is_empty()
         || host.level < since::EXCUSED_WITNESSES
@@ -73,18 +73,21 @@ pub(crate) fn update(host: &mut Host, shards: &Shards) {
         host.witness.accepted(*id).head().length >= shards[id].state().ledger().witnessed().length
     };
     let current = served.into_iter().filter(is_current);
-    host.excuses.due = current.filter_map(|it| Some((it, next_record(host, it, cap)?))).collect();
+    host.fleet.excuses.due =
+        current.filter_map(|it| Some((it, next_record(host, it, cap)?))).collect();
 }
 
-/// Before a leader hears that a record has passed, since it would otherwise log the same again until the next tick.
+/// Forgets a due excuse that the ledger now has. Call it before a leader hears that a record has passed, since that
+/// would otherwise log the same again until the next tick.
 pub(crate) fn forget_if_recorded(host: &mut Host, shard: ShardId) {
     if host
+        .fleet
         .excuses
         .due
         .get(&shard)
         .is_some_and(|it| records(host.witness.accepted(shard), &it.nodes))
     {
-        host.excuses.due.remove(&shard);
+        host.fleet.excuses.due.remove(&shard);
     }
 }
 
@@ -94,17 +97,17 @@ fn records(ledger: View<'_>, nodes: &BTreeSet<NodeId>) -> bool {
 
 fn cap(host: &mut Host) -> usize {
     let roster = host.witness.roster();
-    let known = host.excuses.cap.filter(|(version, _)| *version == roster.version());
+    let known = host.fleet.excuses.cap.filter(|(version, _)| *version == roster.version());
     let (version, cap) = known.unwrap_or_else(|| {
         let nodes = Vec::from_iter(roster.nodes().iter().map(|it| host.serving(it).clone()));
         (roster.version(), most_excused(&nodes, host.settings.charter.replicas))
     });
-    host.excuses.cap = Some((version, cap));
+    host.fleet.excuses.cap = Some((version, cap));
     cap
 }
 
 fn next_record(host: &Host, shard: ShardId, cap: usize) -> Option<Excuse> {
-    let (witness, roll) = (&host.witness, &host.excuses.roll);
+    let (witness, roll) = (&host.witness, &host.fleet.excuses.roll);
     let (roster, ledger) = (witness.roster(), witness.accepted(shard));
     let named = witness.witnessed(host.fleet_shard).absentees().iter();
     let wanted = match shard == host.fleet_shard {
@@ -136,22 +139,22 @@ fn candidates(host: &Host) -> BTreeSet<NodeId> {
 
 fn survey_if_due(host: &mut Host, cap: usize) {
     let (now, excused) = (host.clock(), host.witness.witnessed(host.fleet_shard).absentees());
-    let (has_room, roll) = (excused.len() < cap, &mut host.excuses.roll);
+    let (has_room, roll) = (excused.len() < cap, &mut host.fleet.excuses.roll);
     roll.returned.retain(|it| excused.contains(it));
     if roll.survey.is_some() || now < roll.next_survey_at {
         return;
     }
     roll.next_survey_at = now + host.settings.tuning.heal_after_ms / SURVEYS_PER_ABSENCE;
     if has_room && !candidates(host).is_empty() {
-        host.excuses.roll.survey = Some(host.witness.survey(now));
+        host.fleet.excuses.roll.survey = Some(host.witness.survey(now));
     } else {
-        host.excuses.roll.missed.clear();
-        host.excuses.roll.long_gone.clear();
+        host.fleet.excuses.roll.missed.clear();
+        host.fleet.excuses.roll.long_gone.clear();
     }
 }
 
 pub(super) fn handle_survey(host: &mut Host, reached: &Statuses) {
-    host.excuses.roll.survey = None;
+    host.fleet.excuses.roll.survey = None;
     // A leader that is cut off misses everyone. And no order may rest on a node that sweeps will not hear.
     if !holdings::are_confirmed(host, reached) {
         return;
@@ -160,7 +163,7 @@ pub(super) fn handle_survey(host: &mut Host, reached: &Statuses) {
         BTreeSet::from_iter(reached.values().flat_map(|it| &it.hears).chain(reached.keys()));
     let silent = candidates(host).into_iter().filter(|it| !heard.contains(it));
     let (now, patience_ms) = (host.clock(), host.settings.tuning.heal_after_ms);
-    let roll = &mut host.excuses.roll;
+    let roll = &mut host.fleet.excuses.roll;
     roll.missed = silent.map(|it| (it, roll.missed.get(&it).copied().unwrap_or(now))).collect();
     let long_gone = roll.missed.iter().filter(|(_, since)| now >= *since + patience_ms);
     roll.long_gone = long_gone.map(|(node, _)| *node).collect();

@@ -7,6 +7,7 @@
 use super::{Statuses, excuses};
 use crate::host::Host;
 use quorate_protocol::fleet::{Node, Roster};
+use quorate_protocol::majority::is_majority;
 use serde::{Deserialize, Serialize};
 
 /// Sums up a set of detached orders.
@@ -42,9 +43,9 @@ impl Holdings {
 pub(super) fn stored(host: &mut Host) -> Stored {
     let store = host.witness.store();
     let (holdings, write) =
-        host.standing.holdings.unwrap_or_else(|| (Holdings::of(host), u64::MAX));
+        host.fleet.standing.holdings.unwrap_or_else(|| (Holdings::of(host), u64::MAX));
     let write = write.min(store.staged());
-    host.standing.holdings = Some((holdings, write));
+    host.fleet.standing.holdings = Some((holdings, write));
     if write <= store.durable() { Stored::All(holdings) } else { Stored::Writing }
 }
 
@@ -67,8 +68,9 @@ pub(super) fn are_confirmed(host: &Host, reached: &Statuses) -> bool {
         let status = reached.get(&node.id).filter(|_| !witness.written_off().contains(&node.id));
         status.is_some_and(|it| it.stored == own && !it.report.blank)
     };
-    let agrees =
-        |roster: &Roster| 2 * roster.nodes().iter().filter(holds).count() > roster.nodes().len();
+    let agrees = |roster: &Roster| {
+        is_majority(roster.nodes().iter().filter(holds).count(), roster.nodes().len())
+    };
     let older = witness.roster_at(witness.witnessed(host.fleet_shard).witnesses());
     agrees(witness.roster()) && older.is_some_and(|it| agrees(&it)) && lag(host, reached).is_none()
 }
@@ -79,7 +81,7 @@ pub(super) fn hindrance(host: &Host, reached: &Statuses) -> Option<String> {
     let standing = roster.nodes().iter().filter(|it| !host.witness.written_off().contains(&it.id));
     let statuses = standing.filter_map(|node| reached.get(&node.id));
     let holders = statuses.filter(|it| it.stored == own).count();
-    (2 * holders <= roster.nodes().len())
+    (!is_majority(holders, roster.nodes().len()))
         .then(|| "most nodes have yet to store the fleet committee's orders".into())
         .or_else(|| lag(host, reached))
 }
@@ -94,6 +96,6 @@ pub(super) fn reliance_on_the_excused(host: &Host, reached: &Statuses) -> Option
                 && reached.get(&node.id).is_some_and(|it| it.stored == own)
     };
     let nodes = host.witness.roster().nodes();
-    (2 * nodes.iter().filter(counts).count() <= nodes.len())
+    (!is_majority(nodes.iter().filter(counts).count(), nodes.len()))
         .then(|| "most nodes, apart from the excused, have yet to store the order".into())
 }

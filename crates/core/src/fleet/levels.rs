@@ -19,7 +19,7 @@ impl Host {
         let is_spoken = level == newest || (oldest..=LEVEL.min(newest)).contains(&level);
         if is_spoken && level > self.level {
             tracing::info!(level, "the fleet's level has risen");
-            (self.level, self.outbox.output.level) = (level, Some(level));
+            (self.level, self.io.outbox.output.level) = (level, Some(level));
         }
         // The host records a new level before it runs any job, so no file of that level comes first.
         if self.level >= since::STORE_SUMMARIES {
@@ -30,7 +30,7 @@ impl Host {
         is_spoken
     }
 
-    /// For each order that it holds.
+    /// Follows the highest level that any order on this node names.
     pub fn follow_ordered_levels(&mut self) {
         let ordered = self.witness.orders().filter_map(|it| match it.order {
             Order::RaiseLevel { level } => Level::try_from(level).ok(),

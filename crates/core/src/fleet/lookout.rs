@@ -9,12 +9,13 @@ use super::readiness::{IN_TOUCH_MS, is_member};
 use crate::frame::Message;
 use crate::host::Host;
 use quorate_protocol::NodeId;
+use quorate_protocol::majority::is_majority;
 
 /// On multiples of this, at which a dozing node wakes anyway.
 const LOOK_EVERY_MS: u64 = 500;
 /// A word that is older is from the look before the last.
 const ASK_AFTER_MS: u64 = LOOK_EVERY_MS * 3 / 2;
-/// That leaves the others one look's time to answer.
+/// After this long without a word all the replicas are asked, which leaves them one look's time to answer.
 const ASK_ALL_AFTER_MS: u64 = IN_TOUCH_MS - LOOK_EVERY_MS * 3 / 2;
 
 #[derive(Default)]
@@ -36,7 +37,7 @@ impl Lookout {
         let voters = watched(host);
         if informant(host, &voters, ASK_AFTER_MS).is_none() {
             let asked = informant(host, &voters, ASK_ALL_AFTER_MS).map_or(voters, |it| vec![it]);
-            asked.into_iter().for_each(|node| host.outbox.send(node, Message::Ping));
+            asked.into_iter().for_each(|node| host.io.outbox.send(node, Message::Ping));
         }
     }
 }
@@ -44,7 +45,7 @@ impl Lookout {
 pub(super) fn is_in_touch(host: &Host) -> bool {
     let voters = watched(host);
     let heard = voters.iter().filter(|it| host.peers.heard_within(host.clock(), **it, IN_TOUCH_MS));
-    2 * heard.count() > voters.len() || informant(host, &voters, IN_TOUCH_MS).is_some()
+    is_majority(heard.count(), voters.len()) || informant(host, &voters, IN_TOUCH_MS).is_some()
 }
 
 /// The watchers of one shard begin with different replicas.

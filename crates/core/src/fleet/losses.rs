@@ -14,6 +14,7 @@ use crate::rewind::GREET_EVERY_MS;
 use crate::shard::{Group, Shard, Shards};
 use itertools::Itertools;
 use quorate_consensus::Position;
+use quorate_protocol::majority::is_majority;
 use quorate_protocol::{NodeId, ShardId};
 use quorate_witness::Ceiling;
 use serde::{Deserialize, Serialize};
@@ -27,7 +28,7 @@ const SPOKESMEN: usize = 5;
 pub(super) struct Log {
     pub lineage: u32,
     pub last: Option<Position>,
-    /// It names voters that are mostly written off.
+    /// Whether the log names voters that are mostly written off.
     pub is_stuck: bool,
 }
 
@@ -43,9 +44,9 @@ impl Log {
 /// What the last poll from here found.
 #[derive(Default)]
 pub(crate) struct Losses {
-    /// Each with its lineage.
+    /// The lost shards, each with its lineage.
     lost: BTreeMap<ShardId, u32>,
-    /// The suspects for which it gave no ceiling.
+    /// The suspect shards for which the poll gave no ceiling.
     pub(super) open: Vec<ShardId>,
 }
 
@@ -73,7 +74,10 @@ impl Losses {
         let is_lost = |&(shard, ceiling): &(ShardId, &Ceiling)| {
             let placement = &ceiling.placement;
             let are_most = |is_out: &dyn Fn(&NodeId) -> bool| {
-                2 * placement.voters.iter().filter(|it| is_out(it)).count() > placement.voters.len()
+                is_majority(
+                    placement.voters.iter().filter(|it| is_out(it)).count(),
+                    placement.voters.len(),
+                )
             };
             let log = |node: NodeId| {
                 logs.get(&(shard, node)).filter(|it| it.lineage == placement.lineage)
@@ -117,7 +121,7 @@ fn logs(statuses: &Statuses) -> impl Iterator<Item = ((ShardId, NodeId), Log)> {
 /// Otherwise it would have to be written off too, which can leave an old roster without a majority.
 pub(crate) fn tell_if_stuck(host: &mut Host, shards: &Shards) {
     let now = host.clock();
-    host.stuck_outsiders.retain(|_, (_, told_at)| now <= *told_at + 2 * GREET_EVERY_MS);
+    host.fleet.stuck_outsiders.retain(|_, (_, told_at)| now <= *told_at + 2 * GREET_EVERY_MS);
     let roster = host.witness.roster().clone();
     if roster.node(host.id()).is_some() {
         return;
@@ -129,7 +133,7 @@ pub(crate) fn tell_if_stuck(host: &mut Host, shards: &Shards) {
         let nodes = roster.planned(group.shard).iter().chain(others);
         let standing = nodes.filter(|node| is_stuck && !host.witness.written_off().contains(node));
         for node in standing.unique().take(SPOKESMEN) {
-            host.outbox.send(*node, Message::Stuck(group, last));
+            host.io.outbox.send(*node, Message::Stuck(group, last));
         }
     }
 }

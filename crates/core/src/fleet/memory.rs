@@ -9,7 +9,7 @@
 //! a disk, so those that have not are a majority, and no power cut can stop orders.
 
 use crate::Stop;
-use crate::host::Host;
+use crate::host::{FleetKnowledge, Host};
 use quorate_crypto::Hash;
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{EpochNumber, Name};
@@ -43,7 +43,7 @@ pub(crate) struct Memory {
 
 /// Looks at the ledger. Call it as each write of the witness's store begins, and in every step.
 pub(crate) fn look(host: &mut Host) -> Result<(), Stop> {
-    let Host { witness, fleet_shard, memory, .. } = host;
+    let Host { witness, fleet_shard, fleet: FleetKnowledge { memory, .. }, .. } = host;
     let ledger = witness.accepted(*fleet_shard);
     let held = match memory.seen {
         Some((head, _)) if head == ledger.head() => return Ok(()),
@@ -68,7 +68,7 @@ pub(crate) fn look(host: &mut Host) -> Result<(), Stop> {
 /// Says whether it now remembers another epoch, which must be stored before this step's output leaves.
 /// A witness that has caught up holds all that was reported, so it may also forget.
 pub(crate) fn update(host: &mut Host) -> bool {
-    let Host { witness, fleet_shard, memory, .. } = host;
+    let Host { witness, fleet_shard, fleet: FleetKnowledge { memory, .. }, .. } = host;
     let before = memory.remembered;
     while witness.is_restored(*fleet_shard)
         && let Some((_, held)) = memory.syncing.pop_front_if(|it| it.0 <= witness.store().durable())

@@ -4,7 +4,7 @@ use quorate_protocol::Name;
 use std::collections::{BTreeMap, VecDeque};
 
 pub(super) struct Pages<T> {
-    /// None is empty.
+    /// Each credential's pages, in order. No line is empty.
     lines: BTreeMap<Option<Name>, VecDeque<T>>,
     /// Whose they are, in the order of their turns.
     turns: VecDeque<Option<Name>>,

@@ -132,7 +132,7 @@ pub(super) fn seats_in(answer: &Answer) -> usize {
     const FIXED: usize = 32;
     FIXED
         + match answer {
-            // It may have passed over as many as fill one.
+            // An empty page may have passed over as many seats as fill one.
             Ok(Reply::Committees(page)) if page.epochs.is_empty() && page.next.is_some() => {
                 MAX_PAGE_SEATS
             }
@@ -194,7 +194,7 @@ fn list(
     let (mut page, mut seats) = (Committees { epochs: Vec::new(), next: None, unreachable }, 0);
     while let Some((name, view)) = names.next() {
         let Some(epoch) = view.epoch(&name)? else { continue };
-        // One that does not hold the key costs as much to read, so a page may end with none.
+        // An epoch that does not hold the key costs as much to read, so a page may end with none.
         seats += epoch.size().max(LEAST_SEATS);
         page.epochs.extend(key.is_none_or(|key| epoch.holds(key)).then_some(epoch));
         if page.epochs.len() == limit as usize || seats >= MAX_PAGE_SEATS {
@@ -205,7 +205,7 @@ fn list(
     Ok(page)
 }
 
-/// Each prefix is a range of names, so those outside the scope are never visited.
+/// The committees in `scope` that follow `after`. Each prefix is a range of names, so those outside are never visited.
 fn names_in<'a>(
     view: &'a View<'_>,
     key: Option<&'a PublicKey>,

@@ -5,6 +5,7 @@ use super::{Statuses, roster_changes};
 use crate::host::Host;
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{Node, Order};
+use quorate_protocol::majority::is_half_or_more;
 use quorate_protocol::{Failure, NodeId, Refusal};
 
 pub(super) fn check(
@@ -19,7 +20,7 @@ pub(super) fn check(
             None => "it is not in the roster",
             Some(_) if gone.contains(id) => "it is written off, so add a new node instead",
             Some(old) if old.key != *key => "its key has changed since this order was made",
-            Some(_) if new.key == *key || host.standing.has_replaced(*id, new.key) => {
+            Some(_) if new.key == *key || host.fleet.standing.has_replaced(*id, new.key) => {
                 "it needs a key that it has never had"
             }
             Some(old) if old.zone != new.zone => "its new machine must be in the same zone",
@@ -32,7 +33,7 @@ pub(super) fn check(
             || gone.contains(&node.id)
             || reached.get(&node.id).is_some_and(|it| it.report.blank)
     };
-    if 2 * roster.nodes().iter().filter(is_lost).count() >= roster.nodes().len() {
+    if is_half_or_more(roster.nodes().iter().filter(is_lost).count(), roster.nodes().len()) {
         let reason = "half the fleet or more would have lost its disks, and with them perhaps a \
                       rotation; start more of the old nodes, or restore a backup";
         return Err(Refusal::order(reason).into());

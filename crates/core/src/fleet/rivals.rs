@@ -53,8 +53,8 @@ pub(super) fn hindrance(
     }
     for node in untold.into_iter().filter(|it| reached.contains_key(it)) {
         match node == host.id() {
-            true => host.named.note(host.clock(), nodes),
-            false => host.outbox.send(node, Message::WritingOff(nodes.into())),
+            true => host.fleet.named.note(host.clock(), nodes),
+            false => host.io.outbox.send(node, Message::WritingOff(nodes.into())),
         }
     }
     Some(format!("most nodes of roster version {version} must run, and hear of the order first"))

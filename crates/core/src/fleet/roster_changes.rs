@@ -10,6 +10,7 @@ use quorate_planted::planted;
 use quorate_protocol::fleet::{
     MAX_NODES, Node, Order, Roster, has_enough_zones, outlive_any_machine,
 };
+use quorate_protocol::majority::is_half_or_more;
 use quorate_protocol::reply::OlderRoster;
 use quorate_protocol::{Failure, NodeId, Refusal, Request, Unknown};
 
@@ -38,7 +39,7 @@ pub(super) fn pass_on(host: &mut Host, pending: Pending, reached: &Statuses) {
     }
     let mut pending = Pending::new(host.clock(), pending.caller.origin, pending.request);
     pending.caller.is_surveyed = true;
-    host.returned.push(pending.into());
+    host.io.returned.push(pending.into());
 }
 
 pub(super) fn has_majority(roster: &Roster, reached: &Statuses) -> bool {
@@ -104,7 +105,7 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
         new.all_crowded(&serving, domain).find(|(shard, ..)| is_judged && !were.contains(shard))
     };
     let is_allowed = |change| {
-        host.standing.allowed_changes(old.version()).any(|it| it == change)
+        host.fleet.standing.allowed_changes(old.version()).any(|it| it == change)
             || reached.values().any(|it| it.allowed_changes.contains(&change))
     };
     // Once a zone is written off, each of the other two is fatal already. So it can be replaced, or dropped.
@@ -172,5 +173,8 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
 }
 
 fn are_half(roster: &Roster, counts: impl Fn(NodeId) -> bool) -> bool {
-    2 * roster.nodes().iter().filter(|node| counts(node.id)).count() >= roster.nodes().len()
+    is_half_or_more(
+        roster.nodes().iter().filter(|node| counts(node.id)).count(),
+        roster.nodes().len(),
+    )
 }

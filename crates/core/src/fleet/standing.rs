@@ -15,9 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(crate) struct Standing {
-    /// By the number and the key of the node that each has replaced.
+    /// The revived nodes, by the number and the key of the node that each has replaced.
     revived: BTreeMap<(NodeId, PublicKey), Node>,
-    /// How many orders that is from. It only rises, while the disk lasts.
+    /// How many orders `revived` is from. The count only rises, while the disk lasts.
     pub revivals: u32,
     /// The changes that may leave a fatal zone, by the version of the roster that they change.
     allowed: BTreeMap<u64, Vec<Hash>>,
@@ -94,12 +94,13 @@ fn rank_among_rivals(node: &Node) -> (PublicKey, &str, &str) {
 pub(crate) fn update(host: &mut Host) {
     vouching::update(host);
     // An order that ends a drain does so at once, however far its drafter's clock is ahead of this one.
-    let drains = host.standing.drains.iter();
+    let drains = host.fleet.standing.drains.iter();
     let lasting = drains.filter(|(_, (made, until))| host.now.wall_ms.max(*made) < *until);
-    host.standing.drained = lasting.map(|(node, _)| *node).collect();
+    host.fleet.standing.drained = lasting.map(|(node, _)| *node).collect();
     let entry = host.witness.roster().node(host.id());
     let is_unlisted =
         entry.is_some_and(|it| host.serving(it) != host.settings.stand_ins.resolve(it));
-    host.standing.must_not_lead =
-        is_unlisted || vouching::awaits_receipt(host) || host.standing.drained.contains(&host.id());
+    host.fleet.standing.must_not_lead = is_unlisted
+        || vouching::awaits_receipt(host)
+        || host.fleet.standing.drained.contains(&host.id());
 }

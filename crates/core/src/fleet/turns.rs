@@ -110,7 +110,7 @@ pub(super) struct Finisher {
 
 impl Finisher {
     pub fn is_survey_due(&mut self, host: &mut Host) -> bool {
-        if !host.standing.is_turn_under_way {
+        if !host.fleet.standing.is_turn_under_way {
             self.survey_at = None;
             return false;
         }

@@ -24,7 +24,7 @@ pub(crate) struct Vouching {
     source: Option<(usize, Option<RosterReceipt>)>,
     /// The keys that the stored history shows to a reader who began with this fleet's first cluster file.
     trusted: BTreeSet<PublicKey>,
-    /// The present roster's version and hash, if it lists a key that is not among those.
+    /// The present roster's version and hash, if it lists a key that is not `trusted`.
     gap: Option<(u64, Hash)>,
     /// A trusted node's receipt for that roster, which the leader is to log.
     pub receipt: Option<RosterReceipt>,
@@ -48,7 +48,7 @@ impl Vouching {
 pub(super) fn update(host: &mut Host) {
     let (orders, receipts) = super::reads::roster_records(host);
     let source = Some((orders.len() + receipts.len(), receipts.last().cloned()));
-    if host.vouching.source == source {
+    if host.fleet.vouching.source == source {
         return;
     }
     let (charter, stand_ins) = ((*host.settings.charter).clone(), &host.settings.stand_ins);
@@ -58,21 +58,22 @@ pub(super) fn update(host: &mut Host) {
     let has_gap = history.nodes().iter().any(|it| !trusted.contains(&stand_ins.resolve(it).key));
     let version = history.version();
     let gap = has_gap.then(|| (version, history.hashes()[version as usize]));
-    host.vouching = Vouching { source, trusted, gap, receipt: None, ask_at: 0 };
+    host.fleet.vouching = Vouching { source, trusted, gap, receipt: None, ask_at: 0 };
 }
 
 /// Has the leader of the fleet committee's shard get a receipt that closes the gap.
 pub(crate) fn close_gap(host: &mut Host, shards: &Shards) {
-    let Vouching { gap: Some((version, _)), receipt: None, ask_at, .. } = host.vouching else {
+    let Vouching { gap: Some((version, _)), receipt: None, ask_at, .. } = host.fleet.vouching
+    else {
         return;
     };
     let now = host.clock();
     if now < ask_at || !shards.get(&host.fleet_shard).is_some_and(|it| it.leads()) {
         return;
     }
-    host.vouching.ask_at = now + ASK_EVERY_MS;
-    if host.vouching.trusted.contains(&host.settings.key.public_key()) {
-        host.vouching.receipt = own_receipt(host, version);
+    host.fleet.vouching.ask_at = now + ASK_EVERY_MS;
+    if host.fleet.vouching.trusted.contains(&host.settings.key.public_key()) {
+        host.fleet.vouching.receipt = own_receipt(host, version);
         return;
     }
     let signers = Vec::from_iter(trusted_nodes(host, host.witness.roster()));
@@ -90,12 +91,12 @@ pub(crate) fn vouch(host: &mut Host, leader: NodeId, version: u64) {
 }
 
 fn own_receipt(host: &Host, version: u64) -> Option<RosterReceipt> {
-    let (_, hash) = host.vouching.gap.filter(|it| it.0 == version)?;
+    let (_, hash) = host.fleet.vouching.gap.filter(|it| it.0 == version)?;
     Some(RosterReceipt { version, receipt: host.receipt(&RosterReceipt::message(&hash)) })
 }
 
 fn is_trusted(host: &Host, entry: &Node) -> bool {
-    host.vouching.trusted.contains(&host.serving(entry).key)
+    host.fleet.vouching.trusted.contains(&host.serving(entry).key)
 }
 
 fn standing<'a>(host: &'a Host, roster: &'a Roster) -> impl Iterator<Item = &'a Node> {
@@ -114,8 +115,8 @@ pub(super) fn unvouched(host: &Host) -> Vec<NodeId> {
 
 /// Whether this node's key is listed, and waits for a receipt that another can yet give.
 pub(super) fn awaits_receipt(host: &Host) -> bool {
-    host.vouching.gap.is_some()
-        && !host.vouching.trusted.contains(&host.settings.key.public_key())
+    host.fleet.vouching.gap.is_some()
+        && !host.fleet.vouching.trusted.contains(&host.settings.key.public_key())
         && trusted_nodes(host, host.witness.roster()).next().is_some()
 }
 

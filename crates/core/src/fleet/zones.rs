@@ -18,7 +18,7 @@ pub(crate) struct FatalZones {
 pub(crate) fn update(host: &mut Host) {
     let (roster, gone) = (host.witness.roster(), host.witness.written_off());
     let as_of = Some((roster.version(), gone.len()));
-    if host.fatal_zones.as_of == as_of {
+    if host.fleet.fatal_zones.as_of == as_of {
         return;
     }
     let nodes = Vec::from_iter(roster.nodes().iter().map(|it| host.serving(it).clone()));
@@ -28,5 +28,5 @@ pub(crate) fn update(host: &mut Host) {
     let history = super::reads::roster_orders(host);
     let removed = history.entries().filter(|it| roster.node(it.id).is_none());
     let removed = removed.map(|it| (it.id, it.clone())).collect();
-    host.fatal_zones = FatalZones { as_of, names, removed };
+    host.fleet.fatal_zones = FatalZones { as_of, names, removed };
 }

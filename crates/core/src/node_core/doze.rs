@@ -7,7 +7,8 @@
 use super::{Core, HOUSEKEEPING_MS};
 use quorate_protocol::{NodeId, ShardId};
 
-/// It must stay well under a second, which is when a gap between steps or frames counts as a pause.
+/// The time between a dozing node's ticks. It must stay well under a second, which is when a gap between steps or
+/// frames counts as a pause.
 pub(super) const TICK_MS: u64 = quorate_consensus::DOZE_HEARTBEATS * HOUSEKEEPING_MS;
 
 /// A frame that is held up for this long leaves a gap in which a follower that is awake may stand.
@@ -29,7 +30,7 @@ impl Core {
         self.shards.values().all(|shard| shard.raft().is_dozing())
             && self.router.len() + self.jobs_out == 0
             && self.fleet.is_idle()
-            && !self.host.handing_over
+            && !self.host.condition.handing_over
             && self.host.witness_is_sure()
             && self.host.health().damaged == 0
     }
@@ -50,7 +51,7 @@ impl Core {
     pub(super) fn dozing_under_a_late_leader(&mut self, node: NodeId) -> Vec<ShardId> {
         let now = self.host.clock();
         self.late_leader.take_if(|it| it.until < now);
-        let stretch = self.host.patience.stretch(now);
+        let stretch = self.host.condition.patience.stretch(now);
         if self.host.peers.lateness_ms(node) >= LATE_MS * u64::from(stretch) {
             let dozing = self.shards.iter().filter(|(_, it)| it.raft().is_dozing());
             let led = dozing.filter(|(_, it)| it.raft().leader() == Some(node));

@@ -11,6 +11,7 @@ use crate::stop::unless_damaged;
 use crate::timeline;
 use quorate_consensus::Position;
 use quorate_protocol::ledger::Placement;
+use quorate_protocol::majority::is_majority;
 use quorate_protocol::{NodeId, ShardId};
 
 impl Core {
@@ -85,7 +86,7 @@ impl Core {
         if self.host.witness.written_off().contains(&self.host.id()) {
             return Err(Stop::WrittenOff);
         }
-        self.host.standing = Standing::of(self.host.witness.orders());
+        self.host.fleet.standing = Standing::of(self.host.witness.orders());
         standing::update(&mut self.host);
         self.shards.values_mut().for_each(|shard| shard.handle_write_offs(&self.host.context()));
         for shard in 0..self.host.settings.charter.shards {
@@ -128,7 +129,7 @@ impl Core {
         let is_only_behind = has_lost_some && !is_later && raft.position(raft.last_index()) < kept;
         if !is_only_behind && need != Need::Kept {
             let has_lost_some = has_lost_some || need == Need::SetAside;
-            host.outbox.send(leaver, Message::Succeeded { group, has_lost_some });
+            host.io.outbox.send(leaver, Message::Succeeded { group, has_lost_some });
         }
         Ok(())
     }
@@ -165,13 +166,13 @@ impl Core {
             let votes_as_of = local.votes_as_of(host.id());
             if votes_as_of.is_some() && unless_damaged(local.is_of_a_lost_move(host))? == Some(true)
             {
-                // It may hold the last copy of what its shard lost.
+                // The replica may hold the last copy of what its shard lost.
                 host.disk.store.set_aside(local.group().id())?;
             } else if local.seems_retired(host) {
                 let (group, voters) = (local.group(), host.witness.placement(shard).voters);
                 let successors =
                     voters.iter().filter(|it| local.successors.contains_key(it)).count();
-                if 2 * successors <= voters.len() && local.raft().last_index() > 0 {
+                if !is_majority(successors, voters.len()) && local.raft().last_index() > 0 {
                     if self.housekeeping_at.is_multiple_of(GREET_EVERY_MS) {
                         let committed = local.raft().position(local.raft().commit_index());
                         let began = local.raft().beginning().length;
@@ -180,7 +181,7 @@ impl Core {
                         for voter in voters {
                             let ask =
                                 Message::Leaving { group, is_whole, committed, votes_as_of, began };
-                            host.outbox.send(voter, ask);
+                            host.io.outbox.send(voter, ask);
                         }
                     }
                     continue;

@@ -26,7 +26,9 @@ pub(super) fn tell_what_has_expired(host: &mut Host, shards: &Shards) {
             if store.is_whole(group.id()) { store.first_index(group.id()) } else { 0 };
         let members = shard.raft().membership().into_iter().flat_map(|it| it.members());
         for follower in members.filter(|node| host.peers.disk_is_low(*node)) {
-            host.outbox.send(follower, Message::Expired { group, stamps_before, entries_before });
+            host.io
+                .outbox
+                .send(follower, Message::Expired { group, stamps_before, entries_before });
         }
     }
 }
@@ -59,7 +61,7 @@ pub(super) fn tell_of_shortage(host: &mut Host, shards: &Shards) {
     let groups = shards.values().filter_map(|it| it.raft().membership());
     for node in BTreeSet::from_iter(groups.flat_map(|it| it.members())) {
         if node != host.id() {
-            host.outbox.send(node, Message::Shortage(host.disk.shortage.clone()));
+            host.io.outbox.send(node, Message::Shortage(host.disk.shortage.clone()));
         }
     }
 }
@@ -84,7 +86,7 @@ impl Core {
             Content::Entries { entries, .. } => {
                 headroom.admit(entries.iter().map(Entry::size).sum::<usize>() as u64, store)
             }
-            // It is written all at once, after its last piece.
+            // A base is written all at once, after its last piece.
             Content::Chunk(chunk) if chunk.offset + (chunk.data.len() as u64) < chunk.total => {
                 !headroom.is_reached()
             }

@@ -91,9 +91,9 @@ enum Sequel {
 enum Answer {
     Agrees,
     CannotTell,
-    /// It has another entry there, which may be a tail that it has yet to cut.
+    /// The peer has another entry there, which may be a tail that it has yet to cut.
     Differs,
-    /// It has another entry there, and the same election after it.
+    /// The peer has another entry there, and the same election after it.
     Contradicts,
 }
 
@@ -114,7 +114,7 @@ impl Audits {
         let mut has_passed = true;
         for shard in shards.values() {
             let group = shard.group();
-            if !(self.reads_all || shard.state().began_before_level_7()) {
+            if !(self.reads_all || shard.state().has_legacy_history()) {
                 continue;
             }
             if !host.disk.has_history(group) {
@@ -151,7 +151,7 @@ impl Audits {
                 let want = Want::AnyOf { from: scan.next, until };
                 let loan = store.lend_for_audit(id, want.entries());
                 let tag = LoanTag { group, want, has_trimmed: false, checkpointed: 0 };
-                host.outbox.output.jobs.push(Job::of_loan(host.id(), tag, loan));
+                host.io.outbox.output.jobs.push(Job::of_loan(host.id(), tag, loan));
                 self.reading = Some(Some(group));
                 return;
             }

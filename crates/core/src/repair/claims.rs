@@ -6,7 +6,7 @@ use crate::{Stop, format};
 use quorate_consensus::{Entry, HardState, Payload, Position};
 use quorate_store::{Want, unless_damaged};
 
-/// Nothing, if the replica has stored no claims.
+/// The hard state, or `None` if the replica has stored no claims.
 fn decode(state: &[u8]) -> Option<HardState> {
     format::decode(state).ok().map(|it| it.0)
 }

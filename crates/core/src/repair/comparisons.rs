@@ -18,6 +18,7 @@ use crate::shard::{Group, Shards, position_reaching};
 use crate::{Stop, format};
 use quorate_consensus::{Entry, Index, Payload, Position, Term};
 use quorate_planted::planted;
+use quorate_protocol::majority::is_half_or_more;
 use quorate_protocol::{NodeId, Unknown};
 use quorate_shard::state::ShardState;
 use quorate_store::{Supply, Want};
@@ -74,7 +75,7 @@ impl Print {
         Self { term: entry.term, hash }
     }
 
-    /// None for the empty bytes that stand for an entry which a lender lacks.
+    /// The print of a stored entry. The empty bytes that stand for an entry which a lender lacks have none.
     fn of_record(record: &[u8]) -> Option<Self> {
         Some(Self::of(&format::decode(record).ok()?.0))
     }
@@ -86,7 +87,7 @@ impl Copies {
         self.judge((group, entry.index), |it| it == Print::of(entry))
     }
 
-    /// The same for an entry of which only the hash of its batch is at hand.
+    /// Like `confirm`, for an entry of which only the hash of its batch is at hand.
     pub fn confirm_batch(&self, group: Group, index: Index, hash: u64) -> bool {
         self.judge((group, index), |it| it.hash == hash)
     }
@@ -120,7 +121,7 @@ pub(crate) struct Comparisons {
     pub copies: Copies,
     questions: BTreeMap<Place, Question>,
     waiting: Vec<(Place, Pending)>,
-    /// Those that have let a question pass, and answered none since. They are asked, and not awaited.
+    /// The nodes that have let a question pass, and answered none since. They are asked, and not awaited.
     absent: BTreeSet<NodeId>,
     report_at: u64,
 }
@@ -128,15 +129,16 @@ pub(crate) struct Comparisons {
 struct Question {
     /// The others answer only for the log that leads up to this entry.
     prefix: Option<Position>,
-    /// None from a replica whose log does not.
+    /// Each replica's answer, which is `None` if its log does not lead up to `prefix`.
     answers: BTreeMap<NodeId, Option<Vec<Option<Print>>>>,
-    /// It was answered before, and the entry was not confirmed.
+    /// Whether the question was answered before, and the entry was not confirmed.
     is_repeated: bool,
     send_at: u64,
     patient_until: u64,
 }
 
-/// It is longer than any want of a repair or an audit, so their answers are never taken for its own.
+/// The want of a comparison. It is longer than any of a repair or an audit, so their answers are never taken for its
+/// own.
 fn want_from(from: Index) -> Want {
     Want::AnyOf { from, until: from + ENTRIES_PER_ANSWER + 1 }
 }
@@ -225,10 +227,10 @@ impl Comparisons {
                 let (want, prefix) = (want_from(first), question.prefix);
                 for node in silent.into_iter().filter(|_| prefix.is_some()) {
                     let ask = RepairMessage::Ask { group, want: want.clone(), prefix };
-                    host.outbox.send(node, Message::Repair(Box::new(ask)));
+                    host.io.outbox.send(node, Message::Repair(Box::new(ask)));
                 }
             }
-            // One that is overdue is put anew if it is still wanted, with a later position.
+            // A question that is overdue is put anew if it is still wanted, with a later position.
             self.questions.extend((!is_overdue).then_some((place, question)));
         }
         Ok(())
@@ -265,7 +267,7 @@ impl Comparisons {
         };
         for (place, pending) in self.waiting.extract_if(.., is_over) {
             match now < pending.caller.until && self.copies.lock().known.contains_key(&place) {
-                true => host.returned.push(pending.into()),
+                true => host.io.returned.push(pending.into()),
                 false => host.reply(pending.caller, Err(Unknown::Busy.into())),
             }
         }
@@ -285,16 +287,21 @@ fn committed_position(
 }
 
 impl Question {
-    /// A follower may have been sent the named position out of a foreign run. Then it waits for a later one.
+    /// Only the lenders that share the named position count. One that lags may have the true entry, and a follower may
+    /// have that position from a foreign run. Without enough of them, the question is put again with a later position.
+    ///
+    /// A closed replica gets no later one, and after a loss it may have the only log. So it also goes on if nobody is
+    /// silent.
     fn has_enough(&self, own: NodeId, shards: &Shards, group: Group, peers: &[NodeId]) -> bool {
         let local = replica(shards, group);
-        let follows = local.is_some_and(|it| !it.leads());
-        let counts = |node: NodeId| {
-            node == own || self.answers.get(&node).is_some_and(|it| it.is_some() || !follows)
-        };
+        if local.is_none() && peers.iter().all(|it| self.answers.contains_key(it)) {
+            return true;
+        }
+        let counts =
+            |node: NodeId| node == own || self.answers.get(&node).is_some_and(Option::is_some);
         match local.and_then(|it| it.raft().membership()) {
             Some(voters) => voters.is_quorum(counts),
-            None => 2 * peers.iter().filter(|it| counts(**it)).count() >= peers.len(),
+            None => is_half_or_more(peers.iter().filter(|it| counts(**it)).count(), peers.len()),
         }
     }
 

@@ -16,9 +16,9 @@ use quorate_store::Want;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Need {
     Nothing,
-    /// It may have an entry that it cannot lend, for want of a proof that its log is the same.
+    /// The leaver may have an entry that it cannot lend, for want of a proof that its log is the same.
     SetAside,
-    /// It may yet lend something.
+    /// The leaver may yet lend something.
     Kept,
 }
 
@@ -40,7 +40,7 @@ impl Repairs {
         let may_want_more =
             host.disk.store.is_inspecting() || host.disk.store.health().scrub_passes == 0;
         let most = needs.chain(may_want_more.then_some(Need::Kept)).max();
-        // Those that it has not answered come first.
+        // The wants that the leaver has not answered come first.
         wants.sort();
         for (_, want) in wants.into_iter().take(MAX_ASKED) {
             ask(host, shards, leaver, group, want)?;
@@ -49,9 +49,9 @@ impl Repairs {
     }
 }
 
-/// `lack` is the leaver's answer, if it has given one.
+/// What one want needs of a leaver's copy. `lack` is the leaver's answer, if it has given one.
 fn need(want: &Want, lack: Option<Lack>) -> Need {
-    // Its log may yet supply the later entries, or those from which a file is computed again.
+    // The leaver's log may yet supply the later entries, or those from which a file is computed again.
     let is_about_all = !want.entries().is_empty() && lacked_by_all(want) == want.entries();
     match lack.filter(|_| is_about_all) {
         None => Need::Kept,

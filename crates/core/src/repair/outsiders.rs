@@ -21,8 +21,8 @@ pub(super) fn of(host: &mut Host, shards: &Shards, group: Group) -> Vec<NodeId> 
     nodes
 }
 
-/// Those to ask once so many rounds have failed. The sweep starts again whenever it has gone twice as far
-/// as before. So it reaches every node of a large fleet, and still returns to the likeliest, which may have been down.
+/// The nodes to ask once so many rounds have failed. The sweep starts again whenever it has gone twice as far as
+/// before. So it reaches every node of a large fleet, and still returns to the likeliest, which may have been down.
 pub(super) fn next(nodes: &[NodeId], failures: usize) -> &[NodeId] {
     let page = failures - (1 << failures.ilog2());
     let mut pages = nodes.chunks(ASKED_AT_ONCE);

@@ -19,10 +19,10 @@ use std::sync::Arc;
 const STEP_BYTES: usize = 256 << 10;
 /// How soon a step that met damage or an unconfirmed entry is tried again.
 const RETRY_MS: u64 = 50;
-/// The same if the shelf has failed it.
+/// How soon a step is tried again if the shelf has failed it.
 const SHELF_RETRY_MS: u64 = 1000;
 
-/// At most one for each group.
+/// The replays under way, at most one for each group.
 #[derive(Default)]
 pub(super) struct Replays(BTreeMap<Group, Running>);
 
@@ -32,7 +32,7 @@ struct Running {
     /// Absent while it is on the lane.
     replay: Option<Replay>,
     retry_at: u64,
-    /// Its last step got nothing from the shelf.
+    /// Whether the replay's last step got nothing from the shelf.
     awaits_shelf: bool,
 }
 
@@ -44,7 +44,8 @@ enum Source {
 }
 
 impl Source {
-    /// None while the disk is busy with another long read. A store may be slow, so it takes no such turn.
+    /// Where the next step reads, or `None` while the disk is busy with another long read. A shelf's store may be slow,
+    /// so it takes no such turn.
     fn begin_read(host: &mut Host, shards: &Shards, group: Group, index: Index) -> Option<Self> {
         if index >= host.disk.store.first_index(group.id()) {
             let may_read = host.disk.slack.begin_read();
@@ -162,7 +163,7 @@ impl Replays {
             let (want, replay) = (running.want.clone(), running.replay.take().expect("it is due"));
             let made = Ok((None, false));
             let step = ReplayStep { group, want, replay, source, shelf_failure: None, made };
-            host.outbox.output.jobs.push(Job::of_replay(step));
+            host.io.outbox.output.jobs.push(Job::of_replay(step));
         }
     }
 
@@ -173,7 +174,7 @@ impl Replays {
             Source::Shelf(..) => host.disk.slack.count_copied(STEP_BYTES),
         }
         shelf_failure.iter().for_each(|why| host.shelf.note_failure(host.now.monotonic_ms, why));
-        // One that was begun meanwhile has its own state.
+        // A replay that was begun meanwhile has its own state.
         let Some(running) = self.0.get_mut(&group).filter(|it| it.replay.is_none()) else {
             return Ok(());
         };

@@ -24,7 +24,7 @@ use quorate_store::{Disk, FileName, GroupId, Options, Recovered, Seam, Store, Su
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// Each costs a few reads on the core's thread, which may have to seek.
+/// How many segments are judged in a tick. Each costs a few reads on the core's thread, which may have to seek.
 const JUDGED_PER_TICK: usize = 8;
 /// The first question may be sent before any link is up.
 const FIRST_REST_MS: u64 = 250;
@@ -34,9 +34,9 @@ const REPORT_EVERY_MS: u64 = 30_000;
 
 #[derive(Default)]
 pub(crate) struct Vetting {
-    /// Of each group's newest checkpoint at the start.
+    /// The summary of each group's newest checkpoint at the start.
     summaries: BTreeMap<GroupId, Summary>,
-    /// By segment and group.
+    /// The questions to peers, by segment and group.
     polls: BTreeMap<(u64, GroupId), Poll>,
     /// For one segment of a group, all the later ones, if they have passed only because they end the log.
     unproved_ends: BTreeMap<(u64, GroupId), Vec<u64>>,
@@ -47,11 +47,11 @@ struct Poll {
     seam: Seam,
     due: u64,
     rest_ms: u64,
-    /// The latest of each holder. One that agreed may trim the entry before the last has answered,
-    /// so its word then stands, unless any holder has ever contradicted it.
+    /// Each holder's latest answer. One that agreed may trim the entry before the last has answered, so its word then
+    /// stands, unless any holder has ever contradicted it.
     answers: BTreeMap<NodeId, Option<Answer>>,
     was_disputed: bool,
-    /// Those that have the last entry, and another next one.
+    /// The holders that have the last entry, and another next one.
     with_another_next: BTreeSet<NodeId>,
     /// The checkpoint covers the entry, or a peer has the next. So it is no tail that consensus will cut.
     is_settled: bool,

@@ -16,7 +16,7 @@ const MOST_REPEATED_STARTS: u64 = 8;
 /// A chain begins anew after this many, for a peer whose refusal cannot be heard.
 const MOST_INSTALMENTS: u32 = 256;
 
-/// Each has a *serial*, in the order in which they were learnt.
+/// The highest start known of each node. Each has a *serial*, in the order in which they were learnt.
 #[derive(Default)]
 pub(super) struct Starts {
     /// The start, and its serial.
@@ -67,7 +67,7 @@ pub(super) struct News {
     refused: Option<Number>,
 }
 
-/// Both are digests.
+/// Where one piece of a long list of news begins and ends. Both fields are digests.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Instalment {
     /// What the receiver must know already. The first of a chain has none.
@@ -87,9 +87,9 @@ struct Chain {
 /// What one start of a peer has been told.
 #[derive(Default)]
 pub(super) struct Told {
-    /// It has echoed the news up to this serial.
+    /// The peer has echoed the news up to this serial.
     echoed: u64,
-    /// It will have them up to this one, once it echoes that frame.
+    /// The peer will have the news up to this serial, once it echoes that frame.
     awaited: Option<(Number, u64)>,
     chain: Option<Chain>,
 }
@@ -131,7 +131,7 @@ impl Told {
 #[derive(Default)]
 pub(super) struct Heard {
     up_to: Option<u64>,
-    /// Its last frame, if that came after a gap.
+    /// The peer's last frame, if that came after a gap.
     pub refused: Option<Number>,
 }
 

@@ -32,9 +32,9 @@ const OLDEST_LEVEL_WITH_GENERATION: Level = 7;
 pub struct PinnedFiles {
     /// The files of the shards' store.
     pub log: FileSet,
-    /// Those of the witness's.
+    /// The files of the witness's store.
     pub witness: FileSet,
-    /// One for each shard that this node holds whole.
+    /// A cut for each shard that this node holds whole.
     pub cuts: Vec<Cut>,
     /// Entries that are damaged here, and that no replica has.
     pub lost_entries: BTreeSet<(ShardId, Index)>,
@@ -88,7 +88,7 @@ pub struct Extent {
     pub first_index: Index,
     /// False if the history before that is lost, and not just past the retention.
     pub is_whole: bool,
-    /// Of the entry at the cut, unless that has been trimmed.
+    /// The hash of the entry at the cut, unless that has been trimmed.
     last_entry: Option<Hash>,
     last_loss_ms: Millis,
     /// A backup of a log below level 7 has none.
@@ -265,7 +265,7 @@ impl BackedUp {
     }
 
     fn command(&mut self, store: &mut Store, command: Command) -> Result<(), Stop> {
-        // It carries no time, which would expire what the lost history may have approved.
+        // The entry carries no time, which would expire what the lost history may have approved.
         let draft = Draft::new(Clocks::default(), vec![command]);
         self.append(store, Payload::Data(draft.encode_in(self.replay.reached().0.level()).into()))
     }

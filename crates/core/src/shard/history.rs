@@ -1,4 +1,7 @@
 //! What consensus reads of a log that has left memory. It is asked for, and read ahead, on the reader lane.
+//!
+//! Consensus must not wait for the disk. So a read of what is not at hand is only noted, and is repeated once a `Fetch`
+//! has brought it. `ReadAhead` keeps some more ready in front of each reader.
 
 use super::Group;
 use crate::disk::{Job, LogDisk};
@@ -73,7 +76,7 @@ pub(crate) struct FetchTag {
     pub group: Group,
     pub instance: u64,
     edition: u64,
-    /// It is for a follower, and so was charged to the node's slack.
+    /// Whether the read is for a follower, and so was charged to the node's slack.
     pub is_paced: bool,
 }
 
@@ -153,7 +156,7 @@ impl ReadAhead {
         (self.is_reading, self.turns) = (true, self.turns + 1);
         let tag = FetchTag { group, instance, edition: self.edition, is_paced };
         let fetch = Fetch { tag, snapshot: host.disk.store.snapshot(group.id()), wanted };
-        host.outbox.output.jobs.push(Job::of_fetch(fetch));
+        host.io.outbox.output.jobs.push(Job::of_fetch(fetch));
         next_turn
     }
 

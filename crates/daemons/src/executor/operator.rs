@@ -207,9 +207,12 @@ impl Stored<'_> {
     /// Blocks until the executor has ended the skipped payments that had started.
     pub fn await_payments(self) -> Result<()> {
         let Self { state, store, orders, began, .. } = self;
-        while has_started(&store.find(orders)?) && state.try_lock()?.is_none() {
-            let late = "the skip is stored, but the executor has yet to end that payment";
-            ensure!(began.elapsed() < PATIENCE, Stop::Undecided(late.into()));
+        while has_started(&store.find(orders)?)
+            && let Err(why) = state.try_lock()?
+        {
+            let late =
+                format!("the skip is stored, but the executor has yet to end that payment: {why}");
+            ensure!(began.elapsed() < PATIENCE, Stop::Undecided(late));
             std::thread::sleep(Duration::from_millis(20));
         }
         Ok(())

@@ -34,7 +34,7 @@ use latency::Timed;
 use monitor::Monitor;
 use places::{LATELY, Places};
 use quorate_client::guards::Hindsight;
-use quorate_client::now_ms;
+use quorate_client::{VerifiedCertificate, now_ms};
 use quorate_crypto::BulkVerifier;
 use quorate_keys::Signer;
 use quorate_protocol::reply::{DecisionView, Outcome};
@@ -42,7 +42,7 @@ use quorate_protocol::stream::{Invitation, Notice};
 use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Name, Refusal, ShardId, Topic};
 use quorate_session::error::{all_reached, is_unknown, usage};
 use quorate_session::{IN_FLIGHT, Session};
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -59,6 +59,8 @@ const MAX_IN_HAND: usize = 100_000;
 const MOST_DIRECT: usize = 4096;
 /// Of those, from one committee, if the policy answers so many promptly.
 const DIRECT_PER_COMMITTEE: usize = 256;
+/// A single run fetches so many decisions at once, until it has seen what its link carries.
+const FIRST_FETCHES: usize = 8;
 /// A decision that must wait for its committee's turn keeps no larger payload, but reads it again.
 const KEPT_PAYLOAD_BYTES: usize = 2048;
 /// How long after its deadline a queued decision is read, to see whether it has expired.
@@ -137,6 +139,8 @@ pub struct Daemon<'a, P> {
     options: Options,
     /// Decisions being fetched, judged or voted on.
     active: Rc<Turns>,
+    /// Of those, the ones being fetched, in a run that tries each only once.
+    fetches: OnceCell<Places>,
     /// Of those, the ones with the policy or the key.
     jobs: Rc<Turns>,
     direct: Rc<Turns>,
@@ -174,6 +178,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
             last_silence: Cell::default(),
             last_answer: Instant::now().into(),
             active: Turns::new(IN_FLIGHT.max(options.jobs.into())),
+            fetches: OnceCell::new(),
             jobs: Turns::new(options.jobs.into()),
             options,
             direct: Turns::new(MOST_DIRECT),
@@ -199,6 +204,8 @@ impl<'a, P: Policy> Daemon<'a, P> {
     /// Tries once at each decision that waits now. It fails if a shard did not say what waits.
     pub async fn run_once(&self) -> Result<Vec<Result<Verdict>>> {
         let inbox = self.session.client()?.inbox(self.signer.public_key()).await?;
+        self.fetches
+            .get_or_init(|| Places::new(FIRST_FETCHES, IN_FLIGHT.max(self.options.jobs.into())));
         let found = inbox.decisions.iter().filter(|view| self.covers(view.committee));
         let judge = async |view| self.judge_and_log(&Found::listed(view)).await;
         let results = future::join_all(found.map(judge)).await;
@@ -485,9 +492,20 @@ impl<'a, P: Policy> Daemon<'a, P> {
         }
     }
 
+    /// Each fetch earns a place for a few seconds, so no more are sent than a slow link carries in that time.
+    async fn fetch(&self, found: &Found) -> Result<VerifiedCertificate> {
+        let fetch = self.session.decision(found.committee, found.id);
+        let Some(places) = self.fetches.get() else { return fetch.await };
+        let (_place, began) = (places.take(found.urgency).await, Instant::now());
+        let fetched = fetch.await;
+        // While the service is down, places last longer, so that the run still ends soon.
+        places.earn(if fetched.is_ok() { Duration::ZERO } else { began.elapsed() });
+        fetched
+    }
+
     /// `None` if the committee rotated while the key signed, or a doubt is news to the policy.
-    async fn judge(&self, found @ &Found { committee, id, .. }: &Found) -> Result<Option<Verdict>> {
-        let certificate = self.session.decision(committee, id).await?;
+    async fn judge(&self, found @ &Found { committee, .. }: &Found) -> Result<Option<Verdict>> {
+        let certificate = self.fetch(found).await?;
         let key = self.signer.public_key();
         let voted =
             quorate_session::decisions::votes(&certificate).iter().any(|cast| cast.key == key);
@@ -508,7 +526,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
         let (captured, opener) = (&certificate.epoch, &certificate.open.body.opener);
         if live != *captured {
             // Others may have approved it while the policy ran.
-            let latest = self.session.decision(committee, id).await?;
+            let latest = self.session.decision(committee, found.id).await?;
             let now = Hindsight::of(&latest, live.clone());
             let objection = now.objection(captured, opener, &key);
             if let Some(it) = objection.filter(|it| it.is_incident || !self.options.trust_policy) {

@@ -72,11 +72,8 @@ impl Program {
         let tree = whole_input(&line).and_then(|input| {
             let mut command = command(&self.words);
             command.stdin(input);
-            ensure!(
-                permit.is_good() || planted!("executor-launches-on-a-lapsed-permit"),
-                Unsent(line)
-            );
-            Ok(Tree::start(command, Some(self.guard.clone()))?)
+            let may_start = || permit.is_good() || planted!("executor-launches-on-a-lapsed-permit");
+            Ok(Tree::start_if(command, Some(self.guard.clone()), may_start)?.ok_or(Unsent(line))?)
         });
         let run = async move {
             let mut tree = tree?;

@@ -4,7 +4,7 @@ use super::{Store, upgrade};
 use crate::record::{Origin, Record};
 use anyhow::{Context, Result, ensure};
 use quorate_files::{Draft, For, copy_access};
-use quorate_programs::Locks;
+use quorate_programs::{Locks, Tries, Unfinished};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -48,24 +48,20 @@ impl Location {
     }
 
     /// Keeps other executors from this state, until every copy of the result is closed. It fails while
-    /// a process of an earlier executor's payer is left.
+    /// a process of an earlier executor's payer may be left.
     pub fn lock(&self) -> Result<Locks> {
         let began = Instant::now();
         loop {
-            if let Some(lock) = self.try_lock()? {
-                return Ok(lock);
+            match self.try_lock()? {
+                Ok(lock) => return Ok(lock),
+                Err(why) => ensure!(began.elapsed() < LOCK_PATIENCE, why),
             }
-            let is_patient = began.elapsed() < LOCK_PATIENCE;
-            ensure!(
-                is_patient,
-                "another executor, or its program, is using {}",
-                self.given.display()
-            );
             std::thread::sleep(Duration::from_millis(10));
         }
     }
 
-    pub fn try_lock(&self) -> Result<Option<Locks>> {
+    /// The inner error says what it has to wait for.
+    pub fn try_lock(&self) -> Result<Result<Locks, String>> {
         let take = |extension| -> Result<Option<File>> {
             let lock = self.open_lock(&self.real.with_added_extension(extension));
             let lock =
@@ -75,10 +71,16 @@ impl Location {
                 locked => Ok(locked.map(|()| Some(lock))?),
             }
         };
-        let Some(daemon) = take("lock")? else { return Ok(None) };
-        let Some(programs) = take("payers")? else { return Ok(None) };
+        let name = self.given.display();
+        let in_use = || Ok(Err(format!("another executor, or its program, is using {name}")));
+        let Some(daemon) = take("lock")? else { return in_use() };
+        let Some(programs) = take("payers")? else { return in_use() };
         programs.unlock()?;
-        Ok(Some(Locks { daemon, programs }))
+        let tries = Tries::beside(&self.real);
+        Ok(match tries.unfinished().with_context(|| format!("cannot read beside {name}"))? {
+            Some(unfinished) => Err(explain(unfinished)),
+            None => Ok(Locks { daemon, programs, tries }),
+        })
     }
 
     /// Whoever can read it can take it, so it is no more open than the state.
@@ -149,6 +151,19 @@ impl Location {
         let _lock = self.lock().context("restart the executor with this release first")?;
         self.open_locked(None)
     }
+}
+
+fn explain(Unfinished { record, suspects }: Unfinished) -> String {
+    let ids = Vec::from_iter(suspects.iter().map(i32::to_string)).join(" ");
+    let place = match suspects.is_empty() {
+        true => "Its processes cannot be seen from here, so end them, or stop the container or machine that it ran in".into(),
+        false => format!("End those of these processes that the payer started: {ids}"),
+    };
+    format!(
+        "an executor was killed together with its payer's keeper, so a process of that payer may still be paying. \
+         {place}. Then delete {} to go on",
+        record.display()
+    )
 }
 
 fn is_mount_point(path: &Path) -> bool {

@@ -65,4 +65,19 @@ pub mod since {
 
     /// Stores keep their long lists in rolls, and archive files list their committees.
     pub const STORE_SUMMARIES: Level = 8;
+
+    /// The ledger has the hashes of a shard's outcomes, which prove where two of its timelines part.
+    pub const PROVED_FORKS: Level = 8;
+
+    /// A shard keeps a hash of all that has opened.
+    pub const HASHED_OPENS: Level = 8;
+
+    /// An approval by a suspect is set aside, and does not count at once.
+    pub const DEFERRED_APPROVALS: Level = 8;
+
+    /// A key that leaves in a freeze must be revoked.
+    pub const REVOKED_LEAVERS: Level = 8;
+
+    /// A rotation may be sealed before it is activated.
+    pub const SEALED_ROTATIONS: Level = 8;
 }

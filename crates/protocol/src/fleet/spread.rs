@@ -4,6 +4,7 @@
 //! are stored and replayed, so a crowded one is put right here, each time that it is read.
 
 use super::{Chooser, Node, Roster};
+use crate::majority::is_half_or_more;
 use crate::{NodeId, ShardId};
 use std::collections::BTreeMap;
 
@@ -41,14 +42,14 @@ pub fn half_or_more<'a>(
 ) -> Option<(&'a str, usize)> {
     let (all, mut held) = (places.len(), BTreeMap::new());
     places.for_each(|place| *held.entry(place).or_default() += 1);
-    held.into_iter().find(|(_, held)| 2 * held >= all)
+    held.into_iter().find(|(_, held)| is_half_or_more(*held, all))
 }
 
 /// Whether these nodes keep a majority without any one machine, and so could each shard.
 pub fn outlive_any_machine<'a>(nodes: impl Iterator<Item = &'a Node>, replicas: usize) -> bool {
     let sizes = sizes(nodes, Node::machine);
     let all: usize = sizes.iter().sum();
-    can_spread(&sizes, replicas) && sizes.iter().all(|size| 2 * size < all)
+    can_spread(&sizes, replicas) && sizes.iter().all(|size| !is_half_or_more(*size, all))
 }
 
 /// The same shards, where each replica that crowds its machine or zone has gone to a node elsewhere.

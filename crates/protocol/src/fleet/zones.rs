@@ -1,6 +1,7 @@
 //! Promise Z: which zones a fleet cannot lose. Orders, the status and the metrics all ask here.
 
 use super::{Node, Roster, half_or_more};
+use crate::majority::{greatest_minority, is_majority};
 use crate::{NodeId, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,7 +25,8 @@ pub fn fatal_zones<'a, 's>(
         *standing.entry(node.zone()).or_default() += 1;
     }
     let all: usize = standing.values().sum();
-    let of_the_roster = standing.into_iter().filter(|(_, own)| 2 * (all - own) <= nodes.len());
+    let of_the_roster =
+        standing.into_iter().filter(|(_, own)| !is_majority(all - own, nodes.len()));
     let zone_of = BTreeMap::from_iter(nodes.iter().map(|node| (node.id, node.zone())));
     // A shard that is still on removed nodes is about to be elsewhere.
     let of_a_shard = shards.filter_map(|replicas| {
@@ -39,7 +41,7 @@ pub fn fatal_zones<'a, 's>(
 /// One that returns does not count until it is taken back. So the rest must keep a majority through the loss of
 /// any zone. Below three zones, they keep half of the failures that the fleet could bear.
 pub fn most_excused(nodes: &[Node], replicas: u32) -> usize {
-    let spare = nodes.len().saturating_sub(1) / 2;
+    let spare = greatest_minority(nodes.len());
     if !has_enough_zones(nodes, replicas) {
         return spare / 2;
     }

@@ -5,6 +5,7 @@ pub mod review;
 
 pub use review::{review, review_by};
 
+use crate::exit::usage;
 use crate::session::Session;
 use crate::{describe, files, terminal};
 use anyhow::Result;
@@ -47,12 +48,17 @@ impl Session {
         offline: &Offline,
     ) -> Result<Option<Vec<Signable>>> {
         items.iter_mut().try_for_each(|item| self.attach_policies(item))?;
-        self.check(&items, offline.signing()).await?;
+        // Somebody who has given no key first learns what needs one.
+        let chosen = self.check_key_is_chosen();
+        let signing = if chosen.is_ok() { offline.signing() } else { Signing::ByFile };
+        self.check(&items, signing).await?;
         terminal::note(review(&items) + warnings);
         if let Some(path) = &offline.out {
             items.iter().try_for_each(|item| self.keep_new_policies(item))?;
             return self.write_unsigned(path, &items).map(|()| None);
         }
+        let or_by_file = "If the signers are elsewhere, pass --out FILE";
+        chosen.map_err(|why| usage(format!("{why}. {or_by_file}")))?;
         self.confirm_signing(&items)?;
         for item in &mut items {
             self.sign_now(item).await?;

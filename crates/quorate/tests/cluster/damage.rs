@@ -101,7 +101,17 @@ fn a_node_that_is_mending_is_not_written_off() {
 
     let status = || network.quorate("fleet status");
     until("the status knows that they run", || status().contains("not answering: nodes 0,1"));
+    // One look cannot tell these nodes from some that are starting, so only a longer watch advises a stop.
+    let recover = |wait| {
+        let command = format!("fleet recover --wait {wait} --cluster cluster.toml");
+        let failing = format!("! QUORATE_HOME=home '{BINARY}' {command} 2>&1");
+        run("sh", &["-c", &failing], network.dir.path())
+    };
     assert!(!status().contains("fleet write-off"));
+    for early in [status(), recover("1ms")] {
+        assert!(early.contains("ask again") && !early.contains("stop one node"), "{early}");
+    }
+    assert!(recover("2min").contains("stop one node for good"));
     let order = "fleet write-off 0 --key fleet/operator.key --yes --cluster cluster.toml";
     let refused = format!("! QUORATE_HOME=home '{BINARY}' {order} 2>&1");
     assert!(run("sh", &["-c", &refused], network.dir.path()).contains("still answering: node 0"));

@@ -42,6 +42,9 @@ pub struct Recorded {
     /// Committees that an unfinished revocation holds. Versions before 7 have none.
     #[serde(default)]
     pub revoking: Vec<Value>,
+    /// Committees with a policy and stoppers. Versions before 8 have none.
+    #[serde(default)]
+    pub paying: Vec<Value>,
     pub key_owners: BTreeMap<NodeId, String>,
     stopped_ms: Millis,
 }

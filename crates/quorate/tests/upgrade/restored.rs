@@ -156,7 +156,9 @@ fn check_files(version: u32) {
 
 /// Returns the command for the new fleet, in the old home.
 pub fn restore(desk: &Desk) -> &'static str {
-    desk.ok("quorate cluster restore --from backup --dir net && quorate cluster up --dir net");
+    let shelf = if desk.path("shelf.toml").exists() { "--shelf $PWD/shelf.toml" } else { "" };
+    desk.ok(&format!("quorate cluster restore --from backup --dir net {shelf}"));
+    desk.ok("quorate cluster up --dir net");
     let quorate = "QUORATE_HOME=home QUORATE_CLUSTER=net/cluster.toml quorate";
     desk.json(&format!("{quorate} fleet close-proving -k operator.key --timeout 60s"));
     desk.ok(&format!("{quorate} fleet status --healthy --wait 120s"));

@@ -1,18 +1,18 @@
 //! What version 6 was the first to store: rules, passkeys, wallets, signatures from batches, the times of
-//! votes, reports and pardons. One committee of each kind is in the archive, and one only in the log.
+//! votes, reports and pardons. Version 8 added stops. One committee of each kind is in the archive, and one only in the log.
 
 use super::{Fleet, OpenItems, assert_says, key_of, list, parse};
 use quorate_crypto::Algorithm;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Choice, Config, Failure, Pardon, Proposal, Refusal, Reply, Request, Subject, Vote,
+    Choice, Config, Failure, Open, Pardon, Proposal, Refusal, Reply, Request, Subject, Vote,
 };
 use serde_json::json;
 
 impl Fleet {
     pub(super) fn check_rules_and_reports(&mut self) {
         let recorded = self.recorded.clone();
-        for recorded in recorded.ruled.iter().chain(&recorded.reporting) {
+        for recorded in recorded.ruled.iter().chain(&recorded.reporting).chain(&recorded.paying) {
             let committee = parse(&recorded["name"]);
             self.check_committee(recorded, OpenItems::Untouched);
             let Reply::Reports(reports) = self.ask(Request::Reports { committee }) else {
@@ -31,7 +31,7 @@ impl Fleet {
 
 #[test]
 fn the_votes_of_a_passkey_and_a_wallet_still_count_for_their_clause() {
-    [6, 7].map(Fleet::unpack).into_iter().for_each(check_clauses);
+    [6, 7, 8].map(Fleet::unpack).into_iter().for_each(check_clauses);
 }
 
 fn check_clauses(mut fleet: Fleet) {
@@ -55,7 +55,7 @@ fn check_clauses(mut fleet: Fleet) {
 
 #[test]
 fn a_thaw_must_still_settle_each_report() {
-    [6, 7].map(Fleet::unpack).into_iter().for_each(check_thaws);
+    [6, 7, 8].map(Fleet::unpack).into_iter().for_each(check_thaws);
 }
 
 fn check_thaws(mut fleet: Fleet) {
@@ -75,5 +75,25 @@ fn check_thaws(mut fleet: Fleet) {
         });
         assert!(matches!(of_bob, Err(Failure::Refused(Refusal::Reported { .. }))), "{of_bob:?}");
         of_both.unwrap();
+    }
+}
+
+#[test]
+fn a_stopped_decision_still_keeps_its_reference_and_a_rejected_one_frees_it() {
+    let mut fleet = Fleet::unpack(8);
+    fleet.restart_all();
+    assert_eq!(fleet.recorded.paying.len(), 2);
+    for recorded in &fleet.recorded.clone().paying {
+        for (reference, is_kept) in [("stopped", true), ("rejected", false)] {
+            let (open, _) = fleet.opening(parse(&recorded["name"]));
+            let open = Open { reference: reference.parse().ok(), ..open };
+            let (id, committee, reference) =
+                (open.id(), open.committee, reference.parse().unwrap());
+            let alice = key_of("alice", Algorithm::Ed25519);
+            drop(fleet.answer(&Request::Open(open.sign(&alice).into())));
+            let found = fleet.ask(Request::Referenced { committee, reference });
+            let Reply::Decision(found) = found else { panic!() };
+            assert_eq!(found.id != id, is_kept);
+        }
     }
 }

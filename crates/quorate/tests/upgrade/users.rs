@@ -1,5 +1,5 @@
-//! The files that users of releases 0.8.0 and 0.9.0 keep: a plan, an export of two committees, chosen pins, an
-//! executor's state of format 7 or 8, a watch that owes a report's alarm, and a backup.
+//! The files that users of releases 0.8.0 to 0.10.0 keep: a plan, an export, chosen pins, an executor's state,
+//! a watch that owes a report's alarm, and a backup. The last of them also has a shelf.
 
 use crate::desk::Desk;
 use crate::restored::{restore, time};
@@ -7,8 +7,9 @@ use crate::{FIXTURE, Node, name, opens_its_directory};
 use quorate_node::config::read_json;
 use quorate_protocol::proof::Chain;
 use quorate_protocol::{Reply, Request};
+use serde_json::Value;
 
-const VERSIONS: [u32; 2] = [6, 7];
+const VERSIONS: [u32; 3] = [6, 7, 8];
 
 fn unpack(version: u32) -> Desk {
     let desk = Desk::new();
@@ -68,4 +69,19 @@ fn check_executor_and_watch(desk: Desk) {
 
     desk.ok(&format!("{quorate} watch -k alice.key --state watch.json --count 0 -- tee -a paged"));
     assert!(desk.read("paged").contains(r#""reported""#), "{}", desk.read("paged"));
+}
+
+#[test]
+fn the_packs_on_its_shelf_still_give_each_certificate() {
+    let desk = unpack(8);
+    desk.ok("quorate fleet shelf verify --backup backup --shelf shelf.toml");
+    let quorate = restore(&desk);
+    desk.ok(&format!("{quorate} audit export treasury vault hot --allow-gaps --out again.jsonl"));
+    let votes = |file| {
+        let lines = Vec::from_iter(desk.read(file).lines().map(|it| it.parse::<Value>().unwrap()));
+        let certificates = lines.iter().filter(|it| it.get("open").is_some());
+        Vec::from_iter(certificates.map(|it| (it["open"].clone(), it["votes"].clone())))
+    };
+    assert_eq!(votes("audit.jsonl").len(), 7);
+    assert_eq!(votes("again.jsonl"), votes("audit.jsonl"));
 }

@@ -29,6 +29,12 @@ fn it_writes_off_only_a_node_that_the_operator_calls_gone_and_then_removes_it() 
     let desk = treasury("--nodes 5 --replicas 3 --shards 2 --threads 1");
     let paid = approve(&desk, "");
     cut_power(&desk, &[4]);
+    let keyless =
+        "QUORATE_HOME=bare quorate fleet recover -c net/cluster.toml --timeout 60s --gone 4";
+    let keyless = desk.exits(2, keyless, "no key is chosen");
+    for words in ["ORDER the fleet to write off node 4", "--key KEY", "--out FILE"] {
+        assert!(keyless.contains(words), "{keyless}");
+    }
     desk.exits(2, &format!("{RECOVER} --yes --gone 3"), "add --gone 4");
     assert_eq!(desk.json("quorate fleet status")["written_off"], json!([]));
 
@@ -72,8 +78,13 @@ fn it_names_the_steps_that_no_order_can_take() {
     cluster.kill(1).unwrap();
     desk.ok("rm -r net/nodes/1/data && mv disk1 net/nodes/1/data");
     cut_power(&desk, &[2]);
-    desk.exits(6, &format!("{RECOVER} --yes --gone 2"), "NEXT: add 1 node");
+    let advice = desk.exits(6, &format!("{RECOVER} --yes --gone 2"), "NEXT: add 1 node");
     approve(&desk, "");
+
+    let grow = "quorate cluster grow --dir DIR --nodes 1";
+    assert!(advice.contains(grow), "{advice}");
+    desk.ok(&grow.replace("DIR", "net"));
+    desk.exits(0, &format!("{RECOVER} --yes"), "no order is needed");
 }
 
 #[test]

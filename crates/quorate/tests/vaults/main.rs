@@ -5,6 +5,7 @@ mod audits;
 #[path = "../desk/mod.rs"]
 mod desk;
 mod faults;
+mod formats;
 mod manual;
 #[path = "../cluster/prometheus.rs"]
 mod prometheus;

@@ -1,5 +1,6 @@
 //! What the shards would lose with the disks that an order gives up.
 
+use quorate_protocol::majority::{is_majority, least_majority};
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{NodeId, ShardId};
 use std::collections::BTreeSet;
@@ -25,12 +26,13 @@ impl WriteOffCost {
             let left = view.replicas.iter().filter(|node| !gone.contains(node)).count();
             if !view.replicas.iter().any(|node| nodes.contains(node)) {
                 continue;
-            } else if view.replicas.len() > usual && view.replicas.len() - left > usual / 2 {
+            } else if view.replicas.len() > usual && is_majority(view.replicas.len() - left, usual)
+            {
                 // These are the old voters and the new together.
                 moving.push(shard);
-            } else if is_majority(&view.replicas, |node| gone.contains(node)) {
+            } else if are_most(&view.replicas, |node| gone.contains(node)) {
                 lost.push(shard);
-            } else if left == view.replicas.len() / 2 + 1 {
+            } else if left == least_majority(view.replicas.len()) {
                 bare.push(shard);
             }
         }
@@ -41,10 +43,10 @@ impl WriteOffCost {
 /// The shards of which a revival of `nodes` gives up most disks.
 pub fn lost_by_revival(network: &NetworkView, nodes: &[NodeId]) -> Vec<ShardId> {
     let is_lost = |node: &NodeId| nodes.contains(node) || network.written_off.contains(node);
-    let shards = (0..).zip(&network.shards).filter(|(_, it)| is_majority(&it.replicas, is_lost));
+    let shards = (0..).zip(&network.shards).filter(|(_, it)| are_most(&it.replicas, is_lost));
     shards.map(|(shard, _)| shard).collect()
 }
 
-fn is_majority(replicas: &[NodeId], counts: impl Fn(&NodeId) -> bool) -> bool {
-    replicas.iter().filter(|node| counts(node)).count() * 2 > replicas.len()
+fn are_most(replicas: &[NodeId], counts: impl Fn(&NodeId) -> bool) -> bool {
+    is_majority(replicas.iter().filter(|node| counts(node)).count(), replicas.len())
 }

@@ -15,6 +15,7 @@ use anyhow::{Context, Result};
 use quorate_client::now_ms;
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{Node, Order, check_leading_zones};
+use quorate_protocol::majority::is_majority;
 use quorate_protocol::reply::{FleetView, NetworkView};
 use quorate_protocol::{Epoch, Millis, Name, NodeId, ShardId, Unknown};
 use std::collections::BTreeSet;
@@ -140,7 +141,7 @@ impl Fleet<'_> {
     pub fn rebuild(&self, fleet: &FleetView, shards: &[ShardId]) -> Result<Option<Orders>> {
         let orders = rebuild::plan(fleet, shards)?;
         // Only a majority finds a shard lost.
-        if orders.is_empty() && 2 * fleet.reports.len() > fleet.network.nodes.len() {
+        if orders.is_empty() && is_majority(fleet.reports.len(), fleet.network.nodes.len()) {
             return Ok(None);
         }
         self.while_ailing(fleet, orders).map(Some)

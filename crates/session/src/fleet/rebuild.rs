@@ -4,6 +4,7 @@ use crate::error::{Stop, failure, usage};
 use anyhow::{Result, ensure};
 use quorate_client::words::numbered;
 use quorate_protocol::fleet::{Chooser, Order};
+use quorate_protocol::majority::is_majority;
 use quorate_protocol::reply::FleetView;
 use quorate_protocol::{NodeId, Refusal, ShardId, Unknown};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,7 @@ fn in_doubt(fleet: &FleetView) -> impl Iterator<Item = ShardId> {
         let gone = view.replicas.iter().filter(|it| fleet.network.written_off.contains(it));
         let mut replicas = fleet.reports.iter().flat_map(|it| &it.replicas);
         let may_be_lost = !view.lost
-            && 2 * gone.count() > view.replicas.len()
+            && is_majority(gone.count(), view.replicas.len())
             && !replicas.any(|it| it.shard == shard && it.serving);
         may_be_lost.then_some(shard)
     })

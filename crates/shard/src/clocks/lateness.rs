@@ -11,7 +11,7 @@ use crate::peers::FRESH_MS;
 use quorate_consensus::Membership;
 use quorate_protocol::{Dispute, Millis, NodeId};
 
-/// This node's own clock always counts.
+/// A node's last time of day, if it `counts`. This node's own clock always does.
 fn reading(cx: &Context<'_>, node: NodeId, counts: impl Fn(NodeId) -> bool) -> Option<Millis> {
     last_clock_of(cx, node).filter(|_| node == cx.id() || counts(node))
 }
@@ -34,7 +34,7 @@ pub(crate) fn unpassed_ms(
     unpassed_by(voters, |node| reading(cx, node, &counts))
 }
 
-/// What to expect of that time, if those clocks were read anew.
+/// What to expect of `unpassed_ms`, if the clocks that count were read anew.
 pub(crate) fn expected_ms(
     cx: &Context<'_>,
     voters: &Membership,
@@ -43,7 +43,7 @@ pub(crate) fn expected_ms(
     unpassed_by(voters, |node| aged_reading(cx, node, &counts))
 }
 
-/// Those readings, if they are a quorum's and no quorum agrees, even allowing for their age.
+/// The readings that count, if they are a quorum's and no quorum agrees, even allowing for their age.
 pub(crate) fn dispute_by(
     cx: &Context<'_>,
     voters: &Membership,

@@ -38,7 +38,7 @@ pub(crate) struct Uptime {
 }
 
 impl Uptime {
-    /// It counts on from the last entry.
+    /// Begins to count, from the uptime of the last entry.
     fn new(cx: &Context<'_>, shard: &Replicated) -> Self {
         let (lived_ms, span) = (cx.peers.lived_ms(), Span::begin(cx, shard));
         let count_ms = shard.state.uptime_ms();
@@ -82,7 +82,7 @@ impl Uptime {
 }
 
 impl Replicated {
-    /// It must [know the time](Self::knows_the_time).
+    /// Brings the uptime up to date, and returns it. The shard must [know the time](Self::knows_the_time).
     pub(super) fn count_uptime(&mut self, cx: &Context<'_>) -> Millis {
         let mut uptime = match self.uptime.take() {
             Some(uptime) => uptime.advanced(cx, self),

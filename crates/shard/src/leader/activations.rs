@@ -1,9 +1,12 @@
 //! When a leader has rotations [sealed](crate::state::ShardState::next_seal), and when it activates them.
 //!
-//! A seal costs its own voters one more round, so an idle shard does without. The mark leaves for the witnesses
-//! as soon as the activation is logged, and not once that is committed. A fallback read may show the new epoch
-//! from then on. That is safe since every later request has its barrier behind that entry, and any later leader
-//! activates all.
+//! A sealed rotation has passed, but takes effect only once the fleet has stored it, so that opens and reads need
+//! not wait for the witnesses. That costs the rotation's own voters one more round, so an idle shard does without.
+//!
+//! The *active mark* tells the witnesses how much of the ledger is in force. It leaves for them as soon as the
+//! activation is logged, and not once that is committed. A fallback read may show the new epoch from then on. That
+//! is safe since every later request has its barrier behind that entry, and any later leader activates all sealed
+//! rotations.
 
 use super::gate::Gate;
 use crate::state::{Clocks, Draft, ShardState};
@@ -17,16 +20,24 @@ use std::collections::BTreeMap;
 const CREDIT_MS: u64 = 100;
 const BUSY_CREDIT_MS: u64 = 30 * CREDIT_MS;
 const MOST_CREDIT_MS: u64 = 2 * BUSY_CREDIT_MS;
+/// An entry between two beats costs each replica a sync, so only rare activations get one. Each adds this
+/// much debt, which time pays off. They are rare while they are up to four at once, or one a second.
+const DEBT_MS: u64 = 1000;
+const RARE_DEBT_MS: u64 = 3 * DEBT_MS;
+const MOST_DEBT_MS: u64 = 2 * RARE_DEBT_MS;
 
 #[derive(Default)]
 pub(super) struct Activations {
     credit_until: u64,
-    /// The length of the ledger that has passed the first gate, and that for which an activation is logged.
+    debt_until: u64,
+    /// The length of the ledger that a majority of the fleet has stored.
     stored: u64,
+    /// The length of the ledger up to which an activation is in the log.
     logged: u64,
-    /// A seal lies between the two.
+    /// A sealed rotation lies between `logged` and `stored`, so an activation should be logged.
     is_due: bool,
-    /// By the position of the seal that they wait for.
+    /// Requests about the proposals of a committee with a sealed rotation, by that rotation's position in the
+    /// ledger.
     parked: BTreeMap<u64, Vec<(Pending, Clocks)>>,
 }
 
@@ -49,6 +60,11 @@ impl Activations {
         self.is_due
     }
 
+    /// Whether an activation is due, and should not wait for the node's next beat.
+    pub fn is_urgent(&self, now: u64) -> bool {
+        self.is_due && self.debt_until <= now + RARE_DEBT_MS
+    }
+
     /// Completes an entry whose requests have been prepared. While the fleet is out of reach, no seal begins.
     pub fn add_to(&mut self, draft: &mut Draft, cx: &Context<'_>, state: &ShardState, gate: &Gate) {
         let now = cx.clock();
@@ -62,10 +78,11 @@ impl Activations {
         }
     }
 
-    /// That entry is in the log.
-    pub fn note_logged(&mut self) {
+    /// Notes that the entry which `add_to` completed is in the log.
+    pub fn note_logged(&mut self, now: u64) {
         if std::mem::take(&mut self.is_due) {
             self.logged = self.stored;
+            self.debt_until = (self.debt_until.max(now) + DEBT_MS).min(now + MOST_DEBT_MS);
         }
     }
 
@@ -82,7 +99,7 @@ impl Activations {
         self.parked.values().map(Vec::len).sum()
     }
 
-    /// Those whose seals have been activated.
+    /// Takes the parked requests whose rotations have been activated, and which can so be answered.
     pub fn take_woken(&mut self, state: &ShardState) -> Vec<(Pending, Clocks)> {
         let is_over = |at: &u64, _: &mut _| !state.has_seal_at(*at);
         self.parked.extract_if(.., is_over).flat_map(|(_, all)| all).collect()
@@ -102,5 +119,25 @@ impl Activations {
             pending.caller.in_doubt = true;
             out.returned.push(pending.into());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_rare_activations_are_urgent() {
+        let urgent_of_ten = |apart_ms| {
+            let mut activations = Activations::default();
+            let is_urgent = |nth: &u64| {
+                activations.is_due = true;
+                let is_urgent = activations.is_urgent(nth * apart_ms);
+                activations.note_logged(nth * apart_ms);
+                is_urgent
+            };
+            (0..10).filter(is_urgent).count()
+        };
+        assert_eq!([0, 100, 1000].map(urgent_of_ten), [4, 4, 10]);
     }
 }

@@ -1,4 +1,8 @@
 //! What a serving leader logs unasked.
+//!
+//! Some entries are needed though no request calls for them: notes of what is witnessed, marks, records of outcomes,
+//! expiries, checkpoints, and the steps of time locks and of the shard's age. `InternalCommands::due` gathers what is
+//! due for the next entry, and nothing more is due until that entry is applied.
 
 use super::gate::Gate;
 use super::old_history::Searcher;
@@ -35,14 +39,15 @@ const SPARING_EXPIRY_MS: u64 = 2000;
 
 #[derive(Default)]
 pub(super) struct InternalCommands {
-    /// The last entry with any. No more are due until it is applied.
+    /// The last entry with internal commands. No more are due until it is applied.
     logged_at: Index,
-    /// By the monotonic clock.
+    /// When the next mark may be logged, by the monotonic clock.
     next_mark_at: u64,
     /// When the outcomes that lack a record in the ledger are due for one, by the same clock.
     record_outcomes_at: Option<u64>,
     behind_since: Option<u64>,
-    /// It reads the shard's own ledger, since the fleet committee's may be unreadable for long.
+    /// The clock of the time locks. It reads the shard's own ledger, since the fleet committee's may be unreadable for
+    /// long.
     lock_clock: ServiceClock,
     age_clock: ServiceClock,
     /// The step of age that is due, and since when. It deletes, so it waits for a roster as new as that.
@@ -220,15 +225,16 @@ impl InternalCommands {
         due.filter(|at| *at > cx.clock()).min().unwrap_or(u64::MAX)
     }
 
-    /// One mark at a time is on its way to the witnesses, so a fleet that is slow gets few.
+    /// When the next mark is due, if one is wanted. One at a time is on its way to the witnesses, so a fleet that is
+    /// slow gets few.
     fn mark_at(&self, shard: &Replicated, gate: &Gate) -> u64 {
         let (ledger, length) = (shard.state.ledger(), shard.state.ledger().head().length);
         let is_wanted = ledger.owes_mark() || gate.waits_for() > length;
         if is_wanted && gate.witnessed().length >= length { self.next_mark_at } else { u64::MAX }
     }
 
-    /// One record of outcomes at a time is on its way, so a fleet that is out of reach is not owed many.
-    /// The wait under earlier leaders counts, or a shard that often changes its leader would record nothing.
+    /// Whether a record of outcomes is due. One at a time is on its way, so a fleet that is out of reach is not owed
+    /// many. The wait under earlier leaders counts, or a shard that often changes its leader would record nothing.
     fn wants_record(&mut self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> bool {
         self.record_outcomes_at = shard.state.unrecorded_for_ms().map(|waited_ms| {
             self.record_outcomes_at.unwrap_or_else(|| cx.clock() + until_record_ms(cx, waited_ms))
@@ -283,7 +289,8 @@ fn wants_expiry(cx: &Context<'_>, shard: &Replicated) -> bool {
     late_ms.is_some_and(|late_ms| late_ms >= SPARING_EXPIRY_MS || !is_spent())
 }
 
-/// One that does not fit waits until the retention has dropped what the earlier ones let go.
+/// Whether a checkpoint is due, and fits. One that does not fit waits until the retention has dropped what the earlier
+/// ones let go.
 fn wants_checkpoint(cx: &Context<'_>, shard: &Replicated) -> bool {
     let is_due = shard.checkpoints.is_due(cx, &shard.state)
         || shard.state.holds_many_executed() && shard.checkpoints.are_stored();
@@ -291,7 +298,7 @@ fn wants_checkpoint(cx: &Context<'_>, shard: &Replicated) -> bool {
     is_due && !cx.is_short(shard.raft.membership(), lacks)
 }
 
-/// Its ledger holds the roster.
+/// The shard of the fleet committee, whose ledger holds the roster.
 fn fleet_shard(cx: &Context<'_>) -> ShardId {
     Name::fleet().shard(cx.settings.charter.shards)
 }

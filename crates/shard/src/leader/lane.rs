@@ -80,7 +80,7 @@ impl Lane {
         });
     }
 
-    /// Those for the next entry. Each lane has a whole entry's room, so that none can starve another.
+    /// The batches for the next entry. Each lane has a whole entry's room, so that none can starve another.
     pub fn next_batches(&self) -> impl ExactSizeIterator<Item = &Pending<Cargo>> + Clone {
         let mut bytes = 0;
         let fits = |Pending { request: cargo, .. }: &&Pending<Cargo>| {

@@ -1,4 +1,4 @@
-//! Drives the [search of the history](HistorySearch) from before level 7.
+//! Drives the [search of the history](HistorySearch) of a log that is older than holds.
 //!
 //! One stretch is out at a time, and the disk then rests for as long as that took. The committees take turns,
 //! so a long or damaged history keeps only its own committee waiting. A new leader begins each unfinished

@@ -32,7 +32,7 @@ pub struct Read {
 /// What became of a [`Read`].
 pub struct ReadDone {
     pending: Pending,
-    /// None if the request has to be prepared again.
+    /// The answer, or `None` if the request has to be prepared again.
     gated: Option<Gated>,
     basis: Option<Basis>,
     left_at: u64,
@@ -81,7 +81,7 @@ impl Read {
         matches!(*self.pending.request, quorate_protocol::Request::Chain { .. })
     }
 
-    /// For a host whose replica has gone: the request starts again.
+    /// Gives the request back to start again, for a host whose replica has gone.
     pub fn into_pending(self) -> Pending {
         self.pending
     }
@@ -115,7 +115,7 @@ impl ReadDone {
         (self.pending, self.gated.map_or(Err(Unknown::Busy.into()), |it| it.answer))
     }
 
-    /// For a host whose replica has gone: the request starts again.
+    /// Gives the request back to start again, for a host whose replica has gone.
     pub fn into_pending(self) -> Pending {
         self.pending
     }
@@ -123,7 +123,7 @@ impl ReadDone {
 
 #[derive(Default)]
 pub(super) struct Reads {
-    /// Those that need no archive, and those that do.
+    /// The waiting reads that need no archive, and those that do.
     waiting: [Turns<Read>; 2],
     turn: usize,
     out: usize,

@@ -8,11 +8,13 @@
 use super::queue::{Queue, shed_down_to};
 use super::turns::Turns;
 use crate::replicated::Replicated;
-use crate::state::{ArchiveReader, Digest, Screened, Screening, ShardState, Slot, Use, alias_of};
+use crate::state::{
+    ArchiveReader, Digest, Screened, Screening, ShardState, Slot, Spelling, Use, alias_of,
+};
 use crate::{Effect, Output, Pending};
 use quorate_protocol::Request;
 
-/// Of each kind. Past it, the payer with most loses some.
+/// The most opens of each kind that may wait. Past this, the payer with most loses some.
 const MAX_WAITING: usize = 20_000;
 const GLANCES_PER_BATCH: usize = 1024;
 /// The disk fetches the index's pages for this many opens ahead, so that a cold index is read side by side.
@@ -27,7 +29,7 @@ const BATCHES_OF_CALM: u64 = 4;
 /// Opens whose references are to be searched for on disk.
 pub struct Screen {
     screening: Screening,
-    /// Each with the key of its reference.
+    /// The opens, each with its committee's slot and the key of its reference.
     opens: Vec<(Pending, Slot, Digest)>,
     /// How many more of those that the index knows may be read from the archive.
     looks: usize,
@@ -41,22 +43,24 @@ impl Screen {
     pub fn run(&mut self, archive: &impl ArchiveReader) {
         let keys = Vec::from_iter(self.opens.iter().map(|(.., key)| *key));
         let prefetch = |key: &Digest| {
-            [*key, alias_of(*key)].iter().for_each(|key| archive.prefetch_reference(key));
+            archive.prefetch_reference(key, Spelling::Own);
+            archive.prefetch_reference(&alias_of(*key), Spelling::Alias);
         };
         keys.iter().take(PREFETCHED_OPENS).for_each(prefetch);
         for (nth, (pending, slot, own)) in self.opens.iter_mut().enumerate() {
             keys.get(nth + PREFETCHED_OPENS).into_iter().for_each(prefetch);
-            let mut screen = |key: &Digest| match self.screening.glance(key, archive) {
-                Ok(Screened::No) if self.looks > 0 => {
-                    self.looks -= 1;
-                    let found = self.screening.look(*slot, key, archive);
-                    self.has_failed_to_look |= found.is_err();
-                    Ok(found.unwrap_or_default())
-                }
-                glanced => glanced.map(|screened| (screened, None)),
-            };
-            let found = match screen(own) {
-                Ok((Screened::Free(_), _)) => match screen(&alias_of(*own)) {
+            let mut screen =
+                |key: &Digest, spelling| match self.screening.glance(key, spelling, archive) {
+                    Ok(Screened::No) if self.looks > 0 => {
+                        self.looks -= 1;
+                        let found = self.screening.look(*slot, key, archive);
+                        self.has_failed_to_look |= found.is_err();
+                        Ok(found.unwrap_or_default())
+                    }
+                    glanced => glanced.map(|screened| (screened, None)),
+                };
+            let found = match screen(own, Spelling::Own) {
+                Ok((Screened::Free(_), _)) => match screen(&alias_of(*own), Spelling::Alias) {
                     Ok((Screened::Taken(at), _)) => Ok((Screened::Respelt(at), None)),
                     found => found,
                 },
@@ -68,7 +72,7 @@ impl Screen {
         }
     }
 
-    /// For a host whose replica has gone: the requests start again.
+    /// Gives the requests back to start again, for a host whose replica has gone.
     pub fn into_pending(self) -> impl Iterator<Item = Pending> {
         self.opens.into_iter().map(|(pending, ..)| pending)
     }
@@ -76,10 +80,10 @@ impl Screen {
 
 #[derive(Default)]
 pub(super) struct Screens {
-    /// The next batch has room for these, so they need no turns.
+    /// Opens for which the next batch has room, so that they need no turns.
     next: Vec<Pending>,
     unseen: Turns<Pending>,
-    /// The index knows their references, and their batch had no read left for them.
+    /// Opens whose references the index knows, and whose batch had no read left for them.
     suspects: Turns<Pending>,
     /// What the last batch left unanswered, each with whether it is a suspect.
     returned: Vec<(Pending, bool)>,
@@ -89,7 +93,7 @@ pub(super) struct Screens {
     /// When the batch that is out left, and how long the last took.
     out_since: Option<u64>,
     took_ms: u64,
-    /// For a batch, and for reads of the archive.
+    /// When the next batch may leave after a failure, and when the archive may be read again.
     retry_at: [u64; 2],
     has_index_failed: bool,
 }

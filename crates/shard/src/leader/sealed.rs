@@ -1,4 +1,5 @@
-//! The batches behind one barrier, and how they are answered once it has passed.
+//! The requests that a leader has put behind one barrier (a log entry or a ReadIndex round), and how they are
+//! answered once it has passed. Sealed rotations are another thing, and are in `activations`.
 //!
 //! A [sheaf](quorate_protocol::sheaf) gets all its verdicts at once, and never waits for one row. So a row
 //! whose answer needs the disk, another entry or the witnesses is sent again by itself, which is safe for any
@@ -14,13 +15,13 @@ use quorate_protocol::{Answer, Prefixes, Reply, Request, Unknown};
 
 pub(super) struct Sealed {
     pub barrier: Barrier,
-    /// As heard after its requests came.
+    /// The replicas' clocks, as read after these requests came.
     pub clocks: Clocks,
-    /// That of its heavy requests.
+    /// The cost of the heavy requests among these, which the queue gets back once the barrier has passed.
     pub cost: usize,
-    /// Each with its count of rows, since one that has timed out leaves its place empty.
+    /// The batches, each with its count of rows, since one that has timed out leaves its place empty.
     batches: Vec<(usize, Option<Pending<Cargo>>)>,
-    /// For each row.
+    /// What each request added to the entry, in the order of `batches`.
     prepared: Vec<Prepared>,
     answers: Answers,
 }
@@ -50,7 +51,8 @@ impl Sealed {
         self.answers = answers;
     }
 
-    /// The barrier must have passed. Returns the batches of one that the entry has not answered.
+    /// Gives out the answers, so call it only once the barrier has passed. Returns the single requests that
+    /// applying the entry did not answer, which the caller answers from the state.
     pub fn answer(self, state: &ShardState, gate: &mut Gate, out: &mut Output) -> Vec<Pending> {
         let Self { clocks, batches, prepared, answers: Answers { votes, opens }, .. } = self;
         let (mut votes, mut opens) = (votes.into_iter(), opens.into_iter());

@@ -27,9 +27,9 @@ const STEPS_IN_A_TENURE: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct ServiceClock {
-    /// By the monotonic clock, as are the other times here.
+    /// Since when the leader has served, by the monotonic clock, as are the other times here.
     serving_since: Option<u64>,
-    /// Present while it runs.
+    /// The step under way, while the clock runs.
     step: Option<Step>,
     step_due_at: Option<u64>,
     /// Whether the last advance gave a step.
@@ -47,7 +47,7 @@ pub(super) struct Probe {
 
 struct Step {
     probe: Probe,
-    /// Each outage moves this on by its length.
+    /// When the step began. Each outage moves this on by its length.
     began_at: u64,
     /// The sum of its slices, but for the last. It is below zero if one that was logged is taken back.
     served_ms: i64,
@@ -58,7 +58,7 @@ struct Step {
 
 struct Slice {
     span: Span,
-    /// None if consensus would not begin a round.
+    /// What the slice waits for, or `None` if consensus would not begin a round.
     barrier: Option<Barrier>,
     ledger_length: u64,
 }

@@ -1,4 +1,8 @@
 //! Reads that asked to wait for a change.
+//!
+//! Each *waiter* is filed by its deadline and by its *interests*, which are the kinds of change that would be news to
+//! it. `Waiters::wake` goes through the events and outcomes since its last call, and gives back the waiters that they
+//! concern, and those whose time is up.
 
 use crate::state::ShardState;
 use crate::{Origin, Pending};
@@ -32,7 +36,7 @@ enum Interest {
 }
 
 impl Interest {
-    /// Its place in [`Waiters::counts`].
+    /// The place of this interest's kind in [`Waiters::counts`].
     fn kind(&self) -> usize {
         match self {
             Self::Item(_) => 0,
@@ -44,7 +48,7 @@ impl Interest {
         }
     }
 
-    /// Empty for a request that never waits. One that starts from now does not, since it would
+    /// The interests of a request, which has none if it never waits. One that starts from now does not, since it would
     /// start from a later place if it were sent again.
     fn of(request: &Request) -> Vec<Self> {
         match request {
@@ -70,7 +74,7 @@ impl Interest {
 /// A waiter's deadline, and a number that tells it from others.
 type Place = (u64, u64);
 
-/// The node that forwarded it, and that node's name for every copy of it.
+/// The node that forwarded the request, and that node's name for every copy of it.
 fn forwarded_as(pending: &Pending) -> Option<(NodeId, u64)> {
     if let Origin::Peer { node, id } = pending.caller.origin { Some((node, id)) } else { None }
 }
@@ -87,7 +91,7 @@ impl Quiet {
         Self { events: state.cursor(), outcomes: state.place() }
     }
 
-    /// The same read from here, since what it first named may have left memory while it waited.
+    /// The request, changed to read from this place, since what it first named may have left memory while it waited.
     pub fn move_on(self, request: &Request) -> Option<Request> {
         Some(match *request {
             Request::Events { topic, wait_ms, .. } => {

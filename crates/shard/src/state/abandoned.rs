@@ -5,9 +5,9 @@
 //! be cut at its new end, so the state notes a [`Cut`], and every reader passes over what that hides.
 //!
 //! The ledger gets the [hashes of the outcomes](recording) as time passes, and the log keeps just what
-//! those [prove](proof). Outcomes from before level 8 have no such record, and go by [counts].
+//! those [prove](proof). Outcomes that are older than the first such record go by
+//! [counts](ShardState::parting_by_counts).
 
-mod counts;
 mod proof;
 mod recording;
 
@@ -16,8 +16,8 @@ pub(super) use recording::Recording;
 
 use super::stored::Row;
 use super::{
-    ArchiveReader, Digest, LogIndex, LostHistory, OutcomeNumber, ShardState, Slot, Trimmed,
-    VisitRecord,
+    ArchiveReader, Digest, LogIndex, LostHistory, OutcomeNumber, ShardState, Slot, Spelling,
+    Trimmed, VisitRecord,
 };
 use bytes::Bytes;
 use quorate_planted::planted;
@@ -30,11 +30,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// Only the rule by [counts] reads these. If the fork lies more generations back, a committee that rotated
-/// after it loses all its decisions from before level 8.
+/// How many generations' ends are kept. Only the rule by [counts] reads them. If the fork lies more generations back, a
+/// committee that rotated after it loses all its decisions that are older than the records of outcomes.
 const MAX_ENDS: usize = 64;
 
-/// Where a log's timeline and the fleet's part. Version 7 stores it as it is.
+/// Where a log's timeline and the fleet's part. Its fields are a stored layout.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Parting {
     /// The last outcome that both have.
@@ -45,11 +45,11 @@ pub struct Parting {
     pub shares_ledger: bool,
 }
 
-/// Version 7 stores it as it is.
+/// What a log stores for a salvage into another timeline. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Abandoned {
     /// What the log had marked as witnessed at the end of each of its latest generations.
-    ends: VecDeque<(Tag, Head)>,
+    pub ends: VecDeque<(Tag, Head)>,
     /// The salvage that is being applied need give no committee a new slot.
     pub keeps_slots: bool,
     pub cuts: Cuts,
@@ -83,7 +83,7 @@ impl Cuts {
 impl ShardState {
     /// Whether an election in the log says that its timeline was given up, and no adoption has followed.
     pub fn is_given_up(&self) -> bool {
-        self.saved.v8.is_given_up
+        self.saved.is_given_up
     }
 
     /// Compares the log with the fleet's ledger. None leaves just what is archived. An operator has said
@@ -94,10 +94,10 @@ impl ShardState {
         is_given_up: bool,
     ) -> Result<Option<Parting>, V::Error> {
         let is_given_up = is_given_up || self.is_given_up();
-        if !self.saved.has_v8_entry || planted!("timelines-believe-counts") {
+        if !self.rules().proves_forks() || planted!("timelines-believe-counts") {
             return self.parting_by_counts(evidence, is_given_up);
         }
-        let unrecordable = self.saved.v8.recording.before_level_8;
+        let unrecordable = self.saved.recording.last_unrecordable;
         let proved = match self.parting_by_proof(evidence, is_given_up)? {
             Some(proved) if proved.common < unrecordable => proved,
             proved => return Ok(proved),
@@ -119,8 +119,10 @@ impl ShardState {
 
     /// Leaves word of where the last generation has ended, for a log of a sibling.
     pub(super) fn record_end_of_generation(&mut self) {
-        if let Some(end) = self.end_of_last_generation().filter(|_| self.saved.has_v7_entry) {
-            let ends = &mut self.saved.v7.abandoned.ends;
+        if let Some(end) =
+            self.end_of_last_generation().filter(|_| self.rules().records_ends_of_generations())
+        {
+            let ends = &mut self.saved.abandoned.ends;
             ends.push_back((end.tag, self.saved.ledger.witnessed()));
             ends.drain(..ends.len().saturating_sub(MAX_ENDS));
             self.saved.ledger.append(Record::EndOfGeneration(end));
@@ -136,7 +138,7 @@ impl ShardState {
         }
         let mut generations = self.saved.recovery.used.clone();
         generations.insert(self.saved.generation);
-        let abandoned = &mut self.saved.v7.abandoned;
+        let abandoned = &mut self.saved.abandoned;
         let (last, hides_proposals) = (self.ended.last(), !shares_ledger);
         abandoned.cuts.0.push(Cut { after: common, last, generations, hides_proposals });
         abandoned.keeps_slots = shares_epochs;
@@ -201,8 +203,13 @@ impl<A: ArchiveReader> ArchiveReader for Visible<'_, A> {
         Ok(found)
     }
 
-    fn may_be_referenced(&self, key: &Digest, through: LogIndex) -> Result<bool, Failure> {
-        self.0.may_be_referenced(key, through)
+    fn may_be_referenced(
+        &self,
+        key: &Digest,
+        spelling: Spelling,
+        through: LogIndex,
+    ) -> Result<bool, Failure> {
+        self.0.may_be_referenced(key, spelling, through)
     }
 
     fn read_part_after(

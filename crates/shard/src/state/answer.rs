@@ -1,4 +1,8 @@
 //! How things stand for a request.
+//!
+//! An answer is read off the state, so a request and its retry get the same. `ShardState::answer` gives that answer
+//! with the part of the ledger that it reveals, or says that the request has yet to run, or gives a lookup if the
+//! answer needs the disk.
 
 use super::committee::Present;
 use super::decision::Decision;
@@ -26,9 +30,9 @@ pub struct Gated<T = Answer> {
 
 /// What memory can say of a request.
 pub enum Answering {
-    /// Its answer.
+    /// The request's answer.
     Done(Gated),
-    /// It has not run, and now could. Prepare it again.
+    /// The request has not run, and now could. Prepare it again.
     NotYet,
     /// The answer needs the disk.
     Lookup(Box<Lookup>),
@@ -38,7 +42,7 @@ pub enum Answering {
 type Standing = Result<Option<Reply>, Failure>;
 
 impl<T> Gated<T> {
-    /// One that reveals nothing by itself.
+    /// An answer that reveals nothing by itself.
     pub(super) fn open(answer: T) -> Self {
         Self { answer, reveals: 0 }
     }
@@ -49,13 +53,13 @@ impl<T> Gated<T> {
 }
 
 impl ShardState {
-    /// The caller must know that this state holds everything committed before the request arrived.
-    /// An inbox shows only the committees in `scope`.
+    /// What memory can say of a request. The caller must know that this state holds everything committed before the
+    /// request arrived. An inbox shows only the committees in `scope`.
     pub fn answer(&self, request: &Request, scope: &Prefixes, clocks: Clocks) -> Answering {
         self.answer_screened(request, scope, clocks, Screened::No)
     }
 
-    /// The same, given what the archive has said of the request's reference.
+    /// Like `answer`, given what the archive has said of the request's reference.
     pub fn answer_screened(
         &self,
         request: &Request,
@@ -183,25 +187,32 @@ impl ShardState {
             {
                 self.done(request, Err(why.into()))
             }
-            Ok(Answering::NotYet) => match request.committee().zip(self.search_before(request)) {
-                Some((name, search)) => self
-                    .lookup(name, search, self.reveals(Some(name)))
-                    .expect("its committee was found"),
-                None => self.done(request, self.check_share(request).map(|()| None)),
-            },
+            Ok(Answering::NotYet) => {
+                let voted_on = self.voted_on(request);
+                match request.committee().zip(self.search_before(request, voted_on)) {
+                    Some((name, search)) => self
+                        .lookup(name, search, self.reveals(Some(name)))
+                        .expect("its committee was found"),
+                    None => self.done(request, self.check_share(request, voted_on).map(|()| None)),
+                }
+            }
             Ok(answering) => answering,
             Err(refusal) => self.done(request, Err(refusal.into())),
         }
     }
 
     /// What must be read or checked before a request that the rules allow is carried out.
-    pub(super) fn search_before(&self, request: &Request) -> Option<Search> {
-        self.vetting_for(request)
+    pub(super) fn search_before(
+        &self,
+        request: &Request,
+        voted_on: Option<&ProposalState>,
+    ) -> Option<Search> {
+        self.vetting_for(request, voted_on)
             .or_else(|| self.inquiry_for(request))
             .or_else(|| self.precheck_for(request))
     }
 
-    /// Those of a committee that the fleet may not have witnessed.
+    /// The links of a committee that the fleet may not have witnessed, but for sealed ones.
     pub(super) fn links_at_the_gate(&self, committee: Name) -> Vec<Arc<Link>> {
         self.saved
             .ledger
@@ -246,10 +257,10 @@ impl ShardState {
             slot,
             live: self.live_in(slot).clone(),
             is_revoking: self.is_revoking(slot),
-            marks_holds: self.saved.has_v8_entry,
+            marks_holds: self.rules().can_record_holds(),
             clearance_position: self.clearance_position(slot),
             recall,
-            cuts: self.saved.v7.abandoned.cuts.clone(),
+            cuts: self.saved.abandoned.cuts.clone(),
             search,
             reveals: reveals.max(refusal).max(generation_position),
             generation_position,
@@ -315,7 +326,7 @@ impl ShardState {
     }
 
     pub(super) fn committee_reply(&self, epoch: &Arc<Epoch>) -> Reply {
-        let generation_id = self.saved.has_v6_entry.then(|| self.generation_id());
+        let generation_id = self.rules().names_generations().then(|| self.generation_id());
         Reply::Committee(CommitteeView {
             epoch: epoch.clone(),
             generation: self.saved.generation,
@@ -358,7 +369,7 @@ impl ShardState {
         let is_new = self.is_known_unarchived(&id);
         let mut gate = 0;
         let otherwise = match request {
-            // It shares its fingerprint with another, and waits to be too late.
+            // This open shares its fingerprint with another, and waits to be too late.
             Request::Open(_) if self.could_be_accepted(&id) && !is_new => Unknown::Busy.into(),
             Request::Open(open) => {
                 match self.check_open(&open.body, id, now, self.use_of(&open.body, screened)) {

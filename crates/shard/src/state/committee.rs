@@ -14,7 +14,7 @@ use std::sync::Arc;
 #[derive(Default, Clone)]
 #[repr(C, align(64))]
 pub(super) struct Committee {
-    /// Oldest first; the last is live. Empty only if the founding was lost before anyone heard of it.
+    /// The kept epochs, oldest first; the last is live. Empty only if the founding was lost before anyone heard of it.
     pub epochs: Vec<KeptEpoch>,
     /// Roughly the bytes that its opens have logged. Like `usage`, this is not stored.
     pub logged: Rate,
@@ -27,20 +27,21 @@ pub(super) struct Committee {
 #[derive(Clone)]
 pub(super) struct KeptEpoch {
     pub epoch: Arc<Epoch>,
-    /// These three are copied from the epoch, so that a follower opens and ends a decision without visiting it.
+    /// This and the next two fields are copied from the epoch, so that a follower opens and ends a decision without
+    /// visiting it.
     pub number: EpochNumber,
     pub quorum: Quorum,
     pub start_of_hash: [u8; 4],
     /// Nothing may reveal the epoch until this much of the ledger is witnessed.
     pub ledger_position: u64,
-    /// The same for a clearance under it. It is earlier after a routine rotation, which so delays no
-    /// approval. It is not stored.
+    /// How much of the ledger must be witnessed before a clearance under this epoch is revealed. That is less after a
+    /// routine rotation, which so delays no approval. It is not stored.
     pub clearance_position: u64,
     /// Decisions in the arena that captured it.
     pub holders: u32,
-    /// Those of them that are open, by the seat of their opener.
+    /// How many open decisions captured the epoch, by the seat of their opener.
     pub open: Vec<u32>,
-    /// By seat too, and empty until there are any. See [`super::usage`].
+    /// How many ids with a long window each seat is charged for. It is empty until there are any. See [`super::usage`].
     pub long_ids: Vec<u64>,
 }
 
@@ -151,7 +152,8 @@ impl ShardState {
         }
     }
 
-    /// That of any approval of a committee. A hold that no epoch shows lasts only if its reports do.
+    /// The ledger position that the clearance of any approval of this committee reveals. A hold that no epoch shows
+    /// lasts only if its reports do.
     pub(super) fn clearance_position(&self, slot: Slot) -> u64 {
         let live = self.committee(slot).live();
         match self.is_revoking(slot) {

@@ -4,7 +4,6 @@ use super::recovery::Times;
 use super::{Clocks, ShardState};
 use quorate_protocol::Millis;
 use quorate_protocol::dating::{DateOffset, Dating};
-use quorate_protocol::reply::Gap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -13,11 +12,11 @@ const STEP_MS: i64 = 1000;
 /// Past this many, the two neighbours that differ least become one, with the lower offset.
 const MAX_ROWS: usize = Dating::MAX_ROWS;
 
-/// Version 6 stores it as it is.
+/// The log's uptime, and the table that ties its dates to that. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Dates {
     uptime_ms: Millis,
-    /// Each is an uptime, and the date then less that uptime.
+    /// Each row is an uptime, and the date then less that uptime.
     rows: Vec<(Millis, i64)>,
     trusted_until_ms: Millis,
 }
@@ -27,13 +26,13 @@ pub(super) type Merged = BTreeMap<Millis, Peak>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Peak {
-    /// The highest offset of those that became one.
+    /// The highest offset of the rows that became one.
     offset_ms: i64,
-    /// Whether the offset fell among them.
+    /// Whether the offset fell among those rows.
     has_fallen: bool,
 }
 
-/// Less is the count's own noise.
+/// Whether the offset has fallen by more than the count's own noise.
 fn is_fall(from_ms: i64, to_ms: i64) -> bool {
     from_ms > to_ms.saturating_add_unsigned(Dating::SLACK_MS + Dating::SPREAD_MS)
 }
@@ -68,10 +67,10 @@ impl Dates {
         }
     }
 
-    /// Rows that merged below level 7 kept no peak, so any of them may hide a spell of fast clocks. This
+    /// Rows that merged under older rules kept no peak, so any of them may hide a spell of fast clocks. This
     /// gives the first row a peak that reaches `greatest_ms`, which no date so far exceeds. A reader who asks
     /// for what happened before some earlier time is then given all that is dated up to `greatest_ms`.
-    fn doubt_if_full(&self, merged: &mut Merged, greatest_ms: Millis) {
+    pub fn doubt_if_full(&self, merged: &mut Merged, greatest_ms: Millis) {
         if self.rows.len() == MAX_ROWS {
             let [(uptime_ms, _), (end_ms, _)] = [self.rows[0], self.rows[1]];
             let reaching = greatest_ms.checked_signed_diff(end_ms).unwrap_or(i64::MAX);
@@ -103,52 +102,34 @@ impl Dates {
 }
 
 impl ShardState {
-    /// That of the last entry.
+    /// The uptime of the last entry.
     pub fn uptime_ms(&self) -> Millis {
-        self.saved.v6.dates.uptime_ms
+        self.saved.dates.uptime_ms
     }
 
     /// Entries of earlier formats, and those that carry no time, have 0.
     pub(super) fn advance_uptime(&mut self, uptime_ms: Millis) {
-        self.saved.v6.dates.uptime_ms = self.uptime_ms().max(uptime_ms);
+        self.saved.dates.uptime_ms = self.uptime_ms().max(uptime_ms);
     }
 
     /// Call this after an entry's commands, since one may set the time back.
     pub(super) fn note_date(&mut self, Times { before_ms, clocks, .. }: Times) {
-        let dates = &mut self.saved.v6.dates;
-        if self.saved.has_v6_entry && clocks.likely_ms > 0 {
+        let rules = self.rules();
+        let dates = &mut self.saved.dates;
+        if rules.counts_uptime() && clocks.likely_ms > 0 {
             if dates.rows.is_empty() {
                 dates.trusted_until_ms = before_ms;
             }
-            let merged = self.saved.has_v7_entry.then_some(&mut self.saved.v7.merged_dates);
+            let merged = rules.keeps_peaks_of_dates().then_some(&mut self.saved.merged_dates);
             dates.note(self.saved.time_ms, merged);
         }
     }
 
-    /// Whether the log has gone on to level 7 from an earlier one.
-    pub fn began_before_level_7(&self) -> bool {
-        self.saved.v7.ledger_length_before > 0
-    }
-
-    /// Call this at the log's first entry of level 8. A log that began at level 7 has forgotten nothing.
-    pub(super) fn doubt_dates_of_level_6(&mut self) {
-        if self.began_before_level_7() {
-            let saved = &mut self.saved;
-            // The log's time falls only when it is set back, and that leaves a gap up to the time that it had.
-            // The oldest gaps can merge into one with no end, but what opened that long ago is archived.
-            let ends = saved.recovery.gaps.iter().map(|gap| gap.until_ms);
-            let greatest_ms = ends
-                .filter(|end_ms| *end_ms < Gap::END_UNKNOWN_MS)
-                .fold(saved.time_ms.max(saved.retention.released.opened_ms), Millis::max);
-            saved.v6.dates.doubt_if_full(&mut saved.v7.merged_dates, greatest_ms);
-        }
-    }
-
-    /// As of the moment at which the clocks were `now`.
+    /// The table of dates, as of the moment at which the clocks were `now`.
     pub fn dating(&self, now: Clocks) -> Dating {
-        let dates = &self.saved.v6.dates;
+        let dates = &self.saved.dates;
         let (offsets, trusted_until_ms) = (
-            dates.offsets(&self.saved.v7.merged_dates, now.likely_ms, now.uptime_ms),
+            dates.offsets(&self.saved.merged_dates, now.likely_ms, now.uptime_ms),
             dates.trusted_until_ms,
         );
         Dating { now_ms: now.likely_ms, uptime_ms: now.uptime_ms, offsets, trusted_until_ms }
@@ -156,7 +137,7 @@ impl ShardState {
 }
 
 /// Each hour of uptime ends in an outage of ten minutes. In one of them the clocks are a minute fast.
-/// Returns the true times of the entries that `--until` omits. The log leaves level 6 for level 8 at minute `upgrade`.
+/// Returns the true times of the entries that `--until` omits. Rows keep their peaks from minute `upgrade`.
 #[cfg(test)]
 fn omitted_by_a_full_table(upgrade: u64) -> Vec<Millis> {
     const HOUR_MS: Millis = 3_600_000;

@@ -58,7 +58,7 @@ impl Queue {
 
 #[derive(Default)]
 pub(super) struct Deadlines {
-    /// After each entry, the first is that of an open item.
+    /// The deadlines in order. After each entry, the first is that of an open item.
     queue: Queue,
     open: usize,
 }

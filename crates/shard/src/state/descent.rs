@@ -8,7 +8,7 @@ use quorate_protocol::{Ancestry, Birth, Generation, GenerationId, Link};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// What proving needs to know of generations. Version 6 stores it as it is.
+/// What proving needs to know of generations. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Backups {
     /// The generation of each lost period's backup, by its number.
@@ -29,7 +29,7 @@ struct Backup {
 /// How a link's generation stands to a backup's.
 pub(super) enum Kinship {
     Same,
-    /// These births lead to it, in the lost fleet.
+    /// These births lead from the backup's generation to the link's, in the lost fleet.
     Descendant(Vec<Birth>),
     Stranger,
     /// Ids cannot tell.

@@ -9,15 +9,15 @@ use quorate_protocol::{Failure, Id};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Those that no checkpoint has archived.
+/// The opens that were turned away, and that no checkpoint has archived.
 pub(super) type Duplicates = BTreeMap<Id, (Slot, Met)>;
 
 /// Names the decision that had the reference. This is its stored layout.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Met {
     Decision(Id),
-    /// It was archived, where no replica looks as it applies. Such a one keeps the reference for good,
-    /// so it is the latest, unless it has been dropped and one has opened with this serial or a higher.
+    /// The decision was archived, where no replica looks as it applies. Such a one keeps the reference for good, so it
+    /// is the latest, unless it has been dropped and one has opened with this serial or a higher.
     ArchivedBefore(Serial),
 }
 

@@ -9,7 +9,8 @@ use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Approved, Choice, Proposal, Refusal, Succession};
 use std::collections::BTreeSet;
 
-/// Of a committee's rotations, and again of its recoveries. One that was vetoed counts while it is in memory.
+/// How many of a committee's rotations may wait without room, and again how many of its recoveries. One that was vetoed
+/// counts while it is in memory.
 pub(super) const WAITS_WITHOUT_ROOM: usize = 2;
 
 impl ShardState {
@@ -34,7 +35,7 @@ impl ShardState {
         // delayed copy of a refused enactment would execute once somebody else had approved.
         let rejecters = BTreeSet::from_iter(earlier.votes.sure_rejecters());
         let own = approved.approvals.iter().map(|by| &by.key).filter(|it| !rejecters.contains(it));
-        let others = earlier.votes.approvers().filter(|_| !self.saved.has_v7_entry);
+        let others = earlier.votes.approvers().filter(|_| !self.rules().enactments_stand_alone());
         let tally = Succession::of(live, body).tally(own.chain(others));
         tally.passes().then_some(slot).ok_or(Refusal::AlreadyVoted { choice: Choice::Reject })
     }
@@ -69,7 +70,7 @@ impl ShardState {
         let Approved { proposal, approvals } = approved;
         let body = proposal.body.clone();
         let waits = Succession::of(self.live_in(slot), &body).delay_ms().is_some();
-        let is_folded = waits && self.saved.has_v7_entry;
+        let is_folded = waits && self.rules().folds_waiting_enactments();
         let serial = earlier.unwrap_or_else(|| self.open_proposal(slot, proposal, true, is_folded));
         let state = self.proposal_mut(serial);
         let accusers = state.accusers();

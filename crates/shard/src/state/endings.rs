@@ -72,7 +72,8 @@ impl ShardState {
         }
     }
 
-    /// Only an expiry that follows close on the last takes a lease, so a quiet shard has none.
+    /// Appends a mark to the ledger. Only an expiry that follows close on the last takes a lease, so a quiet shard has
+    /// none.
     pub(super) fn apply_mark(&mut self, lease_ms: Millis) {
         let (now, endings) = (self.saved.time_ms, &mut self.saved.endings);
         let position = self.saved.ledger.mark();

@@ -24,11 +24,11 @@ use std::{collections::VecDeque, sync::Arc};
 /// The most events that a leader keeps. At each checkpoint, those from before the previous one go,
 /// down to the least.
 const MOST_KEPT: usize = 1 << 15;
-/// A follower's serve only the watchers who were behind when it took over.
+/// A follower's events serve only the watchers who were behind when it took over.
 const MOST_KEPT_BY_FOLLOWER: usize = 1 << 13;
 const LEAST_KEPT: usize = 1 << 12;
-/// A checkpoint keeps fewer if the epochs that they hold pass this part of the shard's memory, since
-/// nobody is charged for those. Until then the proposals hold the same epochs, and are charged.
+/// A checkpoint keeps fewer events if the epochs that they hold pass this part of the shard's memory, since nobody is
+/// charged for those. Until then the proposals hold the same epochs, and are charged.
 const PART_OF_MEMORY: u64 = 5;
 /// The bounds of that part. The least holds both sides of a rotation of 1,000 members.
 const EPOCH_BYTES: (u64, u64) = (256 << 10, 8 << 20);
@@ -36,14 +36,14 @@ const EPOCH_BYTES: (u64, u64) = (256 << 10, 8 << 20);
 #[derive(Default)]
 pub(super) struct EventRing {
     records: VecDeque<EventRecord>,
-    /// For each of those, the [hash](hashes) of all events before it.
+    /// For each record, the [hash](hashes) of all events before it.
     hashes: VecDeque<u32>,
     /// The number of events at the last checkpoint.
     checkpointed: u64,
     /// What that checkpoint's [`tail`] took.
     tail_bytes: u64,
     epochs: HeldEpochs,
-    /// What they took at the last checkpoint.
+    /// What the held epochs took at the last checkpoint.
     uncharged_bytes: u64,
     /// The shard's memory at the last event.
     memory_bytes: u64,
@@ -55,7 +55,7 @@ pub(super) struct EventRing {
 }
 
 enum EventRecord {
-    /// It names its epoch by number, since a count of references would cost a wait for memory.
+    /// A decision's event. It names its epoch by number, since a count of references would cost a wait for memory.
     Decision {
         slot: Slot,
         epoch: EpochNumber,
@@ -68,7 +68,7 @@ enum EventRecord {
 struct Governance {
     epoch: Arc<Epoch>,
     other: Option<Arc<Epoch>>,
-    /// In its place, the keys that a folded proposal adds.
+    /// The keys that a folded proposal adds, in place of `other`.
     added: Option<Arc<[PublicKey]>>,
     change: Change,
     alarm: Option<Alarm>,
@@ -213,7 +213,7 @@ impl ShardState {
         while ring.len() >= most {
             ring.drop_oldest();
         }
-        let hash_before = self.saved.v8.event_hashes.add(self.saved.events + 1, &record);
+        let hash_before = self.saved.event_hashes.add(self.saved.events + 1, &record);
         ring.push(record, hash_before);
         let entry = self.saved.ledger.marks.as_ref().map(|marks| marks.entry);
         ring.fresh = if entry.is_some() && entry == ring.last_entry { ring.fresh + 1 } else { 1 };
@@ -230,7 +230,7 @@ impl ShardState {
     /// The cursor of the newest event.
     pub fn cursor(&self) -> Cursor {
         let origin = self.origin_of_cursors();
-        let hash = self.saved.v8.event_hashes.latest();
+        let hash = self.saved.event_hashes.latest();
         Cursor { sequence: origin.sequence + self.saved.events, hash, ..origin }
     }
 

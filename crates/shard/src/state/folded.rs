@@ -24,7 +24,7 @@ pub(super) enum Next {
     Folded(Arc<Folded>),
 }
 
-/// Version 7 stores it as it is.
+/// A proposed epoch as its difference from its parent. Its fields are a stored layout.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Folded {
     delta: Box<[u8]>,
@@ -42,7 +42,7 @@ pub(super) struct Folded {
     needed: u64,
 }
 
-/// Among [`Epoch::keys`].
+/// A key's place among [`Epoch::keys`].
 pub(super) fn place_of(epoch: &Epoch, key: &PublicKey) -> Option<Seat> {
     let of_guardian = || epoch.config().guardians().iter().position(|it| it.key == *key);
     epoch.seat_of(key).or_else(|| Some((epoch.members().len() + of_guardian()?) as Seat))
@@ -117,7 +117,7 @@ impl Next {
         }
     }
 
-    /// All that the parent lacks, and perhaps others of its own.
+    /// All the keys that the parent lacks, and perhaps others of the proposed epoch.
     pub fn newer_keys(&self) -> impl Iterator<Item = &PublicKey> {
         let added = self.folded().into_iter().flat_map(|it| it.added.iter());
         self.whole().into_iter().flat_map(|next| next.keys()).chain(added)

@@ -49,7 +49,7 @@ impl Holdings {
         Some((*self.of_slot.get(slot.0 as usize)?)? as usize)
     }
 
-    /// That of the committee's founder.
+    /// What the committees of this committee's founder hold together.
     #[inline]
     pub fn of(&self, slot: Slot) -> Option<&Usage> {
         self.place(slot).map(|place| &self.all[place].1)
@@ -211,7 +211,7 @@ impl ShardState {
         Rate { minute, count }
     }
 
-    /// It counts only if that genesis has won its name, and is charged to nobody yet.
+    /// Charges a committee to its founder, if that genesis has won its name and is charged to nobody yet.
     pub(super) fn apply_founder(&mut self, (committee, genesis, founder): (Name, Hash, Name)) {
         let Ok(slot) = self.slot_of(committee) else { return };
         let is_named = self.saved.founders.of_slot.contains_key(&slot);

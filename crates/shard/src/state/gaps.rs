@@ -30,28 +30,28 @@ enum Loss {
 impl ShardState {
     /// What has happened up to this entry may be missing.
     pub(super) fn note_end_of_loss(&mut self) {
-        self.saved.v6.loss_uptime_ms = self.uptime_ms();
+        self.saved.loss_uptime_ms = self.uptime_ms();
     }
 
     /// Each loss and hold, with the dates that it had.
     fn dated_losses(&self) -> impl Iterator<Item = &Gap> {
-        let logged = self.saved.recovery.gaps.iter().chain(&self.saved.holds);
+        let logged = self.saved.recovery.gaps.iter().chain(&self.saved.times_on_hold);
         logged.filter(|it| it.cause == GapCause::Loss)
     }
 
-    /// One that an earlier format logged has the uptime 0, and so ends at the upgrade.
+    /// The last loss, if there was any. One that an earlier format logged has the uptime 0, and so ends at the upgrade.
     fn last_loss(&self) -> Option<Loss> {
-        let ended = Loss::Ended { uptime_ms: self.saved.v6.loss_uptime_ms };
+        let ended = Loss::Ended { uptime_ms: self.saved.loss_uptime_ms };
         self.dated_losses().next().map(|_| if self.has_open_hold() { Loss::OnHold } else { ended })
     }
 
     /// Whether the log knows that it has lost decisions that it would still keep.
     pub(super) fn has_lost_some(&self) -> bool {
-        if !self.saved.has_v6_entry {
+        if !self.rules().counts_uptime() {
             let kept_from_ms = self.saved.retention.forgotten.opened_ms;
             return self.dated_losses().any(|it| it.until_ms >= kept_from_ms);
         }
-        self.last_loss() >= Some(Loss::Ended { uptime_ms: self.saved.v6.trims.kept_from_ms() })
+        self.last_loss() >= Some(Loss::Ended { uptime_ms: self.saved.trims.kept_from_ms() })
     }
 
     /// Whether it has had a loss at any time, even before all that the retention has kept.

@@ -16,30 +16,30 @@ const AFTER_RESTORE: Generation = 1 << 15;
 /// Two restores of one backup take longer than this, so their numbers repeat only after hours.
 const RESTORES_APART_MS: Millis = 250;
 
-/// Version 6 stores it as it is.
+/// The present generation's id, and what began it. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Generations {
-    /// Absent until the log's first entry of version 6.
+    /// Absent until the rule `names_generations` is in force.
     present: Option<(GenerationId, GenerationCause)>,
 }
 
 impl ShardState {
     /// The id of the present generation.
     pub fn generation_id(&self) -> GenerationId {
-        self.saved.v6.generations.present.map_or(GenerationId::ZERO, |(id, _)| id)
+        self.saved.generations.present.map_or(GenerationId::ZERO, |(id, _)| id)
     }
 
     /// Whether an older release began the present generation, or nothing has yet.
     pub(super) fn is_at_origin(&self) -> bool {
-        self.saved.v6.generations.present.is_none_or(|(_, cause)| cause == GenerationCause::Origin)
+        self.saved.generations.present.is_none_or(|(_, cause)| cause == GenerationCause::Origin)
     }
 
     pub(super) fn note_wipe(&mut self) {
-        let cause = self.saved.v6.generations.present.map(|(_, cause)| cause);
-        self.saved.v7.follows_wipe |= cause == Some(GenerationCause::Wipe);
+        let cause = self.saved.generations.present.map(|(_, cause)| cause);
+        self.saved.follows_wipe |= cause == Some(GenerationCause::Wipe);
     }
 
-    /// Whether this is generation 0 as releases before 0.9.0 began it, which takes its number to be new.
+    /// Whether this is generation 0 as earlier releases began it, which takes its number to be new.
     ///
     /// It need not be: machines that are set up again from an image make a second first start. So
     /// a later founding counts 0 among the numbers that may have been used.
@@ -67,12 +67,14 @@ impl ShardState {
 
     /// Gives the generation that begins its id, and has the witnesses keep it.
     pub(super) fn name_generation(&mut self, birth: Birth) {
-        if self.saved.has_v6_entry {
-            if birth.cause == GenerationCause::Founding && self.saved.has_v7_entry {
+        if self.rules().names_generations() {
+            if birth.cause == GenerationCause::Founding
+                && self.rules().founding_uses_generation_zero()
+            {
                 self.saved.recovery.used.insert(0);
             }
             self.enter_generation(birth);
-            self.saved.v6.backups.note(&birth);
+            self.saved.backups.note(&birth);
             self.saved.ledger.append(Record::Birth(birth));
         }
     }
@@ -80,7 +82,7 @@ impl ShardState {
     /// Every generation's id begins here.
     fn enter_generation(&mut self, birth: Birth) {
         let id = birth.id();
-        self.saved.v6.generations.present = Some((id, birth.cause));
+        self.saved.generations.present = Some((id, birth.cause));
         self.note_beginning(id, birth.cause);
     }
 
@@ -103,13 +105,13 @@ impl ShardState {
         let saved = &mut self.saved;
         // Spent ids tell what a short retention has dropped from what never ran. After the time is set
         // back they might lie a year ahead, and would stay in memory until then.
-        if saved.has_v4_entry && saved.time_ms >= before_ms {
+        if saved.rules().spent_ids_outlive_generations() && saved.time_ms >= before_ms {
             saved.spent_generations.insert(saved.generation);
         } else {
             (self.spent, saved.spent_generations) = (Spent::default(), BTreeSet::new());
         }
         saved.recovery.used.extend([0, saved.generation]);
-        let around = |step: Generation| match saved.has_v3_entry {
+        let around = |step: Generation| match saved.rules().numbers_restores_apart() {
             true => (first ^ step) & AFTER_RESTORE | first.wrapping_add(step) & !AFTER_RESTORE,
             false => first.wrapping_add(step),
         };
@@ -129,7 +131,7 @@ impl ShardState {
     fn first_choice_of_generation(&self, now_ms: Millis) -> Generation {
         let saved = &self.saved;
         let is_recent = |at: Millis| saved.time_ms <= at.saturating_add(MAX_SUBMIT_WINDOW_MS);
-        if !saved.has_v3_entry {
+        if !saved.rules().numbers_restores_apart() {
             now_ms as Generation
         } else if saved.restored_ms.is_some_and(is_recent) {
             (now_ms / RESTORES_APART_MS) as Generation | AFTER_RESTORE

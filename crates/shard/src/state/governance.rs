@@ -18,14 +18,14 @@ impl ShardState {
     /// A founding that names another generation may be one that a loss has taken, with keys that its
     /// committee had revoked since.
     ///
-    /// The clients of 0.9.0 name none. They may found until the upgrade is finished, but not on a shard that
-    /// has lost data, since a fleet that loses everything begins again at level 7.
+    /// Older clients name none. They may found until the upgrade is finished, but not on a shard that
+    /// has lost data, since a fleet that loses everything begins again at its oldest level.
     fn check_stamp(&self, epoch: &Epoch) -> Result<(), Refusal> {
         match Vec::from_iter(epoch.config().stamps())[..] {
             _ if planted!("any-founding-is-taken") => Ok(()),
             [named] if named == self.generation_id() => Ok(()),
             [_] => Err(Refusal::Interrupted),
-            [] if !self.saved.has_v8_entry && self.last_loss_ms() == 0 => Ok(()),
+            [] if !self.rules().requires_stamps() && self.last_loss_ms() == 0 => Ok(()),
             _ => Err(Refusal::invalid(
                 "a founding must name one generation of its shard; make it with a client of 0.10.0 or later, \
                 and draft it again if it is from before `finish-upgrade`",
@@ -33,11 +33,12 @@ impl ShardState {
         }
     }
 
-    /// The payers of 0.9.0 take a stamp for a revoked key, and then pay what a key signed that left in a freeze.
-    /// Level 8 refuses such a rotation in every committee. At level 7 only a leader can, since replicas of
-    /// 0.9.0 apply it.
+    /// Older payers take a stamp for a revoked key, and then pay what a key signed that left in a freeze.
+    /// The rule `revokes_leavers_in_a_freeze` refuses such a rotation in every committee. Without that rule
+    /// only a leader can, since replicas of the last release apply it.
     pub(super) fn check_leavers_if_stamped(live: &Epoch, next: &Epoch) -> Result<(), Refusal> {
         match live.check_leavers(next) {
+            _ if planted!("key-leaves-in-a-freeze") => Ok(()),
             Err(why) if live.config().stamps().next().is_some() => Err(Refusal::invalid(why)),
             _ => Ok(()),
         }
@@ -68,7 +69,7 @@ impl ShardState {
     pub(super) fn check_life(&self, next: &Epoch, live: Option<&Epoch>) -> Result<(), Refusal> {
         let life_ms = next.config().max_life_ms;
         let is_lowered = live.is_none_or(|live| life_ms < live.config().max_life_ms);
-        if self.saved.has_v7_entry && is_lowered && life_ms < MIN_MAX_LIFE_MS {
+        if self.rules().keeps_time_to_rotate() && is_lowered && life_ms < MIN_MAX_LIFE_MS {
             return Err(Refusal::invalid(format!(
                 "max_life_ms is under {MIN_MAX_LIFE_MS}, which would leave no time to rotate again"
             )));
@@ -77,8 +78,8 @@ impl ShardState {
     }
 
     pub(super) fn apply_founding(&mut self, link: Arc<Link>) {
-        // At level 7 only a leader reads the stamp, since replicas of 0.9.0 apply any founding.
-        let is_bound = !self.saved.has_v8_entry || self.check_stamp(link.epoch()).is_ok();
+        // Without this rule only a leader reads the stamp, since replicas of the last release apply any founding.
+        let is_bound = !self.rules().requires_stamps() || self.check_stamp(link.epoch()).is_ok();
         if is_bound
             && self.check_founding_but_for_its_stamp(link.epoch(), self.saved.time_ms).is_ok()
         {

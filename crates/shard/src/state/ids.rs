@@ -112,7 +112,7 @@ impl<P: Copy + PartialEq> IdIndex<P> {
 /// on one shard it happens once in 400 years.
 #[derive(Default, Clone)]
 pub(super) struct Spent {
-    /// By the second at whose start they are all too late. A checkpoint shares the sets.
+    /// The ids' fingerprints, by the second at whose start they are all too late. A checkpoint shares the sets.
     by_second: BTreeMap<u64, Arc<HashSet<u64>>>,
     len: usize,
     /// Ids that were too late by this time may have been forgotten.

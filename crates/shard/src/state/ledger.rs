@@ -1,4 +1,7 @@
 //! The shard's own end of its ledger: the records that the fleet may not hold yet.
+//!
+//! A *ledger* is a shard's short record of its epochs, placements and generations, which every node stores.
+//! Replicas append to it as they apply the log, and the leader publishes the new records to the witnesses.
 
 use super::{Excuse, Salvage};
 use quorate_protocol::ledger::{Ballot, EntryId, Head, Placement, Record};
@@ -17,7 +20,7 @@ pub struct Ledger {
     pub(super) tail: VecDeque<(Head, Record)>,
     pub(super) placement: Placement,
     pub(super) roster_version: u64,
-    /// Absent until the shard leaves version 1, whose ledgers have no marks.
+    /// Absent until the shard leaves the rules of the first release, whose ledgers have no marks.
     pub(super) marks: Option<Marks>,
 }
 
@@ -31,8 +34,14 @@ pub(super) struct Marks {
     pub first_of_term: Option<u64>,
     /// An ending waits for a mark, which must therefore be the next record.
     pub is_owed: bool,
-    /// From version 6 on, a term's later marks are ticks. Each entry sets this, so it is not stored.
+    /// Whether a term's later marks are ticks. Each entry sets this, so it is not stored.
     pub has_ticks: bool,
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self::new(&[])
+    }
 }
 
 impl Ledger {
@@ -185,7 +194,7 @@ impl Ledger {
     }
 
     fn marks_mut(&mut self) -> &mut Marks {
-        self.marks.as_mut().expect("only version 1 has no marks")
+        self.marks.as_mut().expect("only the first release has no marks")
     }
 
     /// Returns the mark's position.

@@ -24,14 +24,14 @@ pub(super) struct Listing {
     /// Ascending. A serial that has left or been sorted stays until the vector is full.
     unsorted: Vec<Serial>,
     sorted: BTreeMap<(u64, Hash), Serial>,
-    /// The same, in the order in which they opened.
+    /// The serials in `sorted`, in the order in which they opened.
     old: BTreeSet<Serial>,
     /// Every sorted serial is before this.
     sorted_before: Serial,
 }
 
 impl Listing {
-    /// `id_of` says which are still there.
+    /// Adds a decision. `id_of` says which are still there.
     pub fn push<'a>(&mut self, serial: Serial, id_of: impl Fn(Serial) -> Option<&'a Id>) {
         if self.unsorted.len() == self.unsorted.capacity() {
             self.unsorted

@@ -10,7 +10,7 @@ use super::decision::Decision;
 use super::duplicates::Met;
 use super::lists::HistoryPage;
 use super::proving::rival;
-use super::references::{Digest, Referenced};
+use super::references::{Digest, Referenced, Spelling};
 use super::retention::{Archived, Recall};
 use super::returners::Vetting;
 use super::streams::Unfinished;
@@ -48,7 +48,7 @@ pub trait ArchiveReader {
         after: Option<&Id>,
         limit: usize,
     ) -> Result<Vec<(Id, Vec<u8>)>, Failure>;
-    /// The same for a page of history, which may end early so that it reads little. Also returns the id
+    /// Like `archived_after`, for a page of history, which may end early so that it reads little. Also returns the id
     /// up to which the records are complete, unless no more follow. That may be no item's.
     fn archived_page(
         &self,
@@ -61,7 +61,7 @@ pub trait ArchiveReader {
         Ok((records, end))
     }
     /// Hints that the index is about to be asked for this key.
-    fn prefetch_reference(&self, _key: &Digest) {}
+    fn prefetch_reference(&self, _key: &Digest, _: Spelling) {}
     /// The records where the latest archived decision with this [reference](super::reference_in) would
     /// be. It fails unless it can speak for all the checkpoints up to the entry `through`.
     fn referenced(
@@ -72,8 +72,13 @@ pub trait ArchiveReader {
     ) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
         Err(Unknown::Busy.into())
     }
-    /// The same without reading the archive: false if there are none.
-    fn may_be_referenced(&self, _key: &Digest, _through: LogIndex) -> Result<bool, Failure> {
+    /// Whether `referenced` may find any record. This does not read the archive.
+    fn may_be_referenced(
+        &self,
+        _key: &Digest,
+        _: Spelling,
+        _through: LogIndex,
+    ) -> Result<bool, Failure> {
         Ok(true)
     }
     /// Visits the first *part* of the archive whose index is past `after`, and returns that index.
@@ -111,7 +116,7 @@ pub trait ArchiveReader {
     fn entry(&self, index: LogIndex) -> Result<Bytes, Failure>;
     /// Whether the log still has its first entry, or has lost nothing but to the shelf.
     fn is_whole(&self) -> bool;
-    /// Whether it has all that release 0.1.0 archived. There, each node dropped history by itself.
+    /// Whether it has all that the first release archived. There, each node dropped history by itself.
     fn has_all_inherited(&self) -> Result<bool, Failure> {
         Ok(self.is_whole())
     }
@@ -131,7 +136,7 @@ pub trait ArchiveReader {
     fn unreadable(&self, why: Unreadable) -> Failure;
     /// Signs with the node's key.
     fn receipt(&self, message: &[u8]) -> Receipt;
-    /// The same for each, which a node does faster together.
+    /// Signs each message with the node's key, which a node does faster for several together.
     fn receipts(&self, messages: &[&[u8]]) -> Vec<Receipt> {
         messages.iter().map(|message| self.receipt(message)).collect()
     }
@@ -140,11 +145,11 @@ pub trait ArchiveReader {
 /// The older part of a history, which no replica has.
 #[derive(Debug, Clone, Copy)]
 pub struct LostHistory {
-    /// All of it had opened by this date.
+    /// All of the lost part had opened by this date.
     pub until_ms: Millis,
-    /// And by this uptime.
+    /// All of the lost part had opened by this uptime.
     pub uptime_ms: Millis,
-    /// Its ids, unless the checkpoint that follows it cannot be read.
+    /// The ids in the lost part, unless the checkpoint that follows it cannot be read.
     pub ids: Option<Archived>,
     /// The archive lacks what the checkpoints up to this entry put there. Zero if only the log is lost.
     pub through: LogIndex,
@@ -185,7 +190,7 @@ pub struct Lookup {
     pub(super) search: Search,
     /// The ledger position that the answer reveals.
     pub(super) reveals: u64,
-    /// The same for an answer about an archived decision, which is free of the live epoch.
+    /// The ledger position that an answer about an archived decision reveals, which is free of the live epoch.
     pub(super) generation_position: u64,
     /// What such an answer reveals besides, if the decision is approved.
     pub(super) clearance_position: u64,
@@ -219,7 +224,7 @@ pub(super) enum Search {
     Stream(Unfinished),
     Vetting(Vetting),
     Precheck(super::prechecks::Precheck),
-    Inquiry(super::reports::Inquiry),
+    Inquiry(super::legacy::Inquiry),
 }
 
 impl Lookup {

@@ -14,9 +14,10 @@ use quorate_planted::planted;
 use quorate_protocol::{Choice, Proposal, Refusal, Signed, Succession, Vote};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// It holds a removal and a few votes, or a dozen votes.
+/// The size of one key's place. It holds a removal and a few votes, or a dozen votes.
 const PLACE_BYTES: u64 = 1700;
-/// Of those, rejections and vetoes. A signer that rejects all it sees can then still propose and approve.
+/// How many of a place's votes may be rejections and vetoes. A signer that rejects all it sees can then still propose
+/// and approve.
 const MOST_OBJECTIONS: u64 = 2;
 /// The archive has each whole. So a checkpoint takes so many with one parent, and then others whose
 /// parents come to this [size](quorate_protocol::Epoch::size) in all. The rest wait, and keep their places.
@@ -106,7 +107,7 @@ impl ShardState {
     /// Whether it removes a key, and fits with its proposer's approval and the newcomers' consents.
     pub(super) fn has_place_for(&self, slot: Slot, proposal: &Signed<Proposal>) -> bool {
         let (live, next) = (self.live_in(slot), &proposal.body.next);
-        if !self.saved.has_v7_entry || live.keys().all(|key| next.holds(key)) {
+        if !self.rules().sets_room_aside() || live.keys().all(|key| next.holds(key)) {
             return false;
         }
         let mut state = ProposalState::new(slot, live.clone(), proposal.clone(), []);
@@ -116,7 +117,7 @@ impl ShardState {
         self.check_place(slot, &state.proposer, bytes).is_ok()
     }
 
-    /// For a vote that is new.
+    /// Checks that a new vote on a proposal in place has room.
     pub(super) fn check_place_for_vote(
         &self,
         state: &ProposalState,

@@ -7,9 +7,9 @@
 //!
 //! A shard that takes proofs is on hold, so its leader checks those as a follower does, once they are logged.
 
+use super::legacy::{asks_for_precheck, commands_in};
 use super::lookup::Search;
 use super::returners::Place;
-use super::stored::{asks_for_precheck, commands_in};
 use super::{Command, ShardState};
 use quorate_crypto::{Algorithm, BulkVerifier, Hash};
 use quorate_protocol::stored::V2;
@@ -26,7 +26,7 @@ const APPROVALS_PER_STEP: usize = 8;
 /// The latest that are kept for retries, besides those that a request or an entry holds.
 const KEPT: usize = 64;
 
-/// In place of a count, once a signature has been found false.
+/// Stands in place of a count, once a signature has been found false.
 const FORGED: u64 = u64::MAX;
 
 /// By the hash of a link, how many of its signatures are known to be true.
@@ -39,7 +39,7 @@ pub(super) struct Precheck {
     verifier: Arc<BulkVerifier>,
 }
 
-/// The same for all in one entry. Keep it until that is applied.
+/// What is left to check of all the links in one entry. Keep it until that entry is applied.
 pub struct EntryCheck(Vec<Precheck>);
 
 fn hash_of(link: &Arc<Link>) -> Hash {
@@ -151,7 +151,7 @@ impl EntryCheck {
         asks_for_precheck(data)
     }
 
-    /// For the entry that `state` applies next.
+    /// The checks for the entry that `state` applies next.
     pub fn new(state: &ShardState, data: &[u8]) -> Self {
         let commands = commands_in(data).unwrap_or_default().into_iter();
         Self(commands.filter_map(|it| it.large_link()).map(|it| state.precheck_of(it)).collect())

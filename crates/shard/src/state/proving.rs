@@ -26,17 +26,17 @@ const NOT_OPEN: &str = "its proposal was not open between the backup and the res
 const NOT_OPEN_BY_DATES: &str = "if the clocks were right, its proposal was not open between the backup \
     and the restore. No generation_id can tell. If it was, propose it again as soon as proving is closed";
 
-/// The time between one backup and its restore. Version 3 stores it as it is.
+/// The time between one backup and its restore. Its fields are a stored layout.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct LostPeriod {
     length_ms: Millis,
-    /// These three are the backup's.
+    /// The backup's time. The next two fields are the backup's too.
     time_ms: Millis,
     generation: Generation,
     ledger_length: u64,
     /// The proposals that were open, each with the longest that it can have waited by the restore.
     open: BTreeMap<Id, Millis>,
-    /// Those that had ended. The archive has more, but they could not be submitted again.
+    /// The proposals that had ended. The archive has more, but they could not be submitted again.
     ended: BTreeSet<Id>,
     /// The last epoch of each committee that was proved since.
     proved: BTreeMap<Name, EpochNumber>,
@@ -80,7 +80,7 @@ impl LostPeriod {
 }
 
 /// The earliest that a link can have run. Its successor was proposed no sooner, so their delays add up.
-/// Version 7 stores it as it is.
+/// Its fields are a stored layout.
 #[derive(Default, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Earliest {
     period: usize,
@@ -121,11 +121,11 @@ impl ShardState {
         let (id, is_origin) = (self.generation_id(), self.is_at_origin());
         let saved = &mut self.saved;
         if saved.lost_periods.is_empty() {
-            saved.v6.backups = Default::default();
-            saved.v7.last_proved.clear();
+            saved.backups = Default::default();
+            saved.last_proved.clear();
         }
-        if saved.has_v6_entry {
-            saved.v6.backups.insert(saved.generation, id, is_origin);
+        if saved.rules().names_generations() {
+            saved.backups.insert(saved.generation, id, is_origin);
         }
         let mut period = LostPeriod {
             length_ms: lost.end.saturating_sub(lost.start),
@@ -181,7 +181,7 @@ impl ShardState {
         Ok(Some(command))
     }
 
-    /// For a chain that ends before the live epoch, whose like may be only on the disk.
+    /// The search for a chain that ends before the live epoch, whose like may be only on the disk.
     pub(super) fn search_for_proof(&self, chain: &Chain) -> Option<Search> {
         let last = chain.links.last()?.epoch();
         let live = self.live_epoch(last.committee()).filter(|it| it.number() > last.number())?;
@@ -213,7 +213,7 @@ impl ShardState {
         let period = self.saved.lost_periods.iter().position(fits);
         let period =
             period.ok_or_else(|| refusal(link, "its parent was activated after the restore"))?;
-        let proved = self.saved.v7.last_proved.get(&link.epoch().committee()).copied();
+        let proved = self.saved.last_proved.get(&link.epoch().committee()).copied();
         let earliest = proved.filter(|it| it.period == period);
         let earliest = earliest.unwrap_or(Earliest { period, after_backup_ms: 0 });
         let period = self.period_of(link, shown, live.map(|live| &*live.epoch), earliest)?;
@@ -240,7 +240,7 @@ impl ShardState {
         let (saved, generation) = (&self.saved, proposal.body.terms.generation);
         let is_known = generation == saved.generation || saved.recovery.used.contains(&generation);
         let (id, mut why, mut ids_cannot_tell) = (proposal.body.id(), "", false);
-        // Release 0.6.0 allowed for no time that was set back, and a replay must find the period that it did.
+        // An earlier release allowed for no time that was set back, and a replay must find the period that it did.
         let periods = saved.lost_periods.iter().enumerate().skip(after.period);
         let as_logged = periods.clone().map(|(at, it)| (at, it, it.time_ms));
         let if_set_back =
@@ -249,7 +249,7 @@ impl ShardState {
             periods.map(|(at, it)| (at, it, self.earliest_after_generation(it.generation)));
         for (at, period, set_back_to_ms) in as_logged.chain(if_set_back).chain(if_misdated) {
             let (could_be_submitted, descent) =
-                match saved.v6.backups.kinship(period.generation, link, shown) {
+                match saved.backups.kinship(period.generation, link, shown) {
                     Kinship::Same => {
                         (period.is_dated_within(&id, true, period.time_ms), Vec::new())
                     }
@@ -260,7 +260,7 @@ impl ShardState {
                         (period.is_dated_within(&id, is_known, set_back_to_ms), Vec::new())
                     }
                 };
-            let adds_up = saved.has_v7_entry && at == after.period;
+            let adds_up = saved.rules().adds_up_proved_waits() && at == after.period;
             let parent_ms = if adds_up { after.after_backup_ms } else { 0 };
             match period.check((parent, parent_ms), &proposal.body, could_be_submitted) {
                 Ok(after_backup_ms) => {
@@ -275,7 +275,7 @@ impl ShardState {
         Err(refusal(link, if is_by_dates { NOT_OPEN_BY_DATES } else { why }))
     }
 
-    /// All that release 0.2.0 asked of a link.
+    /// All that is asked of a link without the rule `keeps_lost_periods`.
     fn check_signed(&self, link: &Arc<Link>) -> Result<(), Refusal> {
         self.check_succession_of(link)?;
         if self.passes_precheck(link) {
@@ -295,7 +295,7 @@ impl ShardState {
 
     /// Whatever is open under the old epoch may rest on a key that had been removed by then.
     pub(super) fn apply_proved(&mut self, link: Arc<Link>, births: &[Birth]) {
-        let placed = match self.saved.has_v3_entry {
+        let placed = match self.rules().keeps_lost_periods() {
             true => self.period_of_next(&link, &Ancestry::of(births)),
             false => Ok(Placed::default()),
         };
@@ -303,7 +303,7 @@ impl ShardState {
             return;
         };
         for birth in descent {
-            if self.saved.v6.backups.note_proved(&birth) {
+            if self.saved.backups.note_proved(&birth) {
                 self.saved.ledger.append(Record::ProvedBirth(birth));
             }
         }
@@ -311,8 +311,8 @@ impl ShardState {
         for period in &mut self.saved.lost_periods[ran.period..] {
             period.proved.insert(name, number);
         }
-        if self.saved.has_v7_entry {
-            self.saved.v7.last_proved.insert(name, ran);
+        if self.rules().adds_up_proved_waits() {
+            self.saved.last_proved.insert(name, ran);
         }
         let slot = self.slot_for(name);
         self.interrupt(|of| of == slot);

@@ -11,21 +11,21 @@ use quorate_protocol::{Open, Refusal};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Version 5 stores it as it is.
+/// Whose references are held after a loss. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Reconciling {
     /// The committees whose references are held.
     held: BTreeSet<Slot>,
     /// An earlier proposal was made before the loss, and says nothing of it.
-    first_proposal: Serial,
+    pub first_proposal: Serial,
     /// An earlier release restored the shard, and no hold of the fleet covers what is proved.
-    holds_proved: bool,
+    pub holds_proved: bool,
     /// The log has noted the loss of what the checkpoints up to this entry archived.
     pub lost_through: LogIndex,
 }
 
 impl ShardState {
-    /// For a leader, of an open whose reference seems free.
+    /// Refuses an open whose reference seems free, while its committee's references are held. Only a leader asks.
     pub(super) fn check_not_lost(&self, open: &Open, slot: Slot) -> Result<(), Refusal> {
         if open.reference.is_none() || !self.holds_references_of(slot) {
             return Ok(());
@@ -35,7 +35,7 @@ impl ShardState {
         Err(Refusal::OnHold { reason: reason.into() })
     }
 
-    /// A fleet that a release before 0.4.0 restored is never on hold as a whole. And a committee that its
+    /// A fleet that an early release restored is never on hold as a whole. And a committee that its
     /// backup lacked looks new, once anyone has submitted its genesis again.
     fn holds_references_of(&self, slot: Slot) -> bool {
         let (Reconciling { held, holds_proved, .. }, live) =
@@ -45,7 +45,7 @@ impl ShardState {
             || *holds_proved && live.number == 1 && self.has_lost_some()
     }
 
-    /// Whether 0.4.0 may have activated this epoch after such a restore. It held nothing, so a rotation
+    /// Whether an early release may have activated this epoch after such a restore. It held nothing, so a rotation
     /// there is no word of a check. The upgrade began a generation, but the log does not say which.
     fn may_be_unasked(&self, live: &KeptEpoch) -> bool {
         self.takes_proofs()
@@ -70,29 +70,6 @@ impl ShardState {
         if proposal >= *first_proposal && !is_edit {
             held.remove(&slot);
         }
-    }
-
-    /// Carries on the hold of version 4. Earlier ones held nothing, and did not store where a loss was.
-    ///
-    /// A salvage began this generation or an earlier one. After a restore even a later epoch may be one
-    /// that was proved, and so be older than the loss.
-    pub(super) fn hold_for_earlier_losses(&mut self) {
-        let (saved, continuity) = (&self.saved, &self.saved.recovery.continuity);
-        // Only version 4 lists a generation as spent, and its restores waited for the fleet committee.
-        let was_restored = continuity.follows_restore() && !saved.has_v4_entry
-            || continuity.restores().any(|it| !saved.spent_generations.contains(&it));
-        let position = match saved.salvaged_at {
-            None if !self.has_lost_some() => return,
-            None if was_restored => u64::MAX,
-            None if continuity.has_salvaged() => saved.recovery.position,
-            None => return,
-            Some(position) => position,
-        };
-        let first_proposal = saved.reconciling.first_proposal;
-        self.hold_references(position);
-        // No proposal has outlived those losses.
-        self.saved.reconciling.first_proposal = first_proposal;
-        self.saved.reconciling.holds_proved = position == u64::MAX;
     }
 
     /// A proof may bring a committee that the backup lacked.

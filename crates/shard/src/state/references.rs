@@ -58,9 +58,18 @@ pub(super) fn key_of(slot: Slot, reference: &[u8]) -> Digest {
     digest_of(&bytes[..4 + length])
 }
 
+/// What a key of the index stands for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Spelling {
+    /// A reference as it was written.
+    Own,
+    /// Any other spelling of a plain one. Hardly any archive has such a key.
+    Alias,
+}
+
 /// Stands for all the other spellings of the plain reference that has this key.
 ///
-/// Level 7 refuses those spellings, so a program that wrote them now sends the plain one. If it then
+/// Today's rules refuse those spellings, so a program that wrote them now sends the plain one. If it then
 /// retries an open from before the upgrade, that must not be paid again.
 pub(crate) fn alias_of(plain: Digest) -> Digest {
     plain.map(|byte| !byte)
@@ -132,14 +141,14 @@ impl Decision {
 /// Where an open stands as to its reference.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Use {
-    /// It may open, or has none.
+    /// The reference is free, or the open has none.
     Free,
-    /// It is to be turned away.
+    /// The reference is taken, so the open is to be turned away.
     Taken,
-    /// Its decision has ended without approval, and the witnesses have yet to hear. Until then, a
-    /// recovery can still make that `interrupted`.
+    /// The reference's decision has ended without approval, and the witnesses have yet to hear. Until then, a recovery
+    /// can still make that `interrupted`.
     Ending,
-    /// It is free, but a decision from before level 7 has it in another spelling.
+    /// The reference is free, but an old decision has it in another spelling.
     Respelt,
     /// Only the archive knows.
     Unscreened,
@@ -171,7 +180,7 @@ enum Latest {
 #[derive(Default)]
 pub(super) struct References {
     latest: HashMap<Digest, Latest>,
-    /// Those keys of `latest` that have an [alias](alias_of), each after that.
+    /// The keys of `latest` that have an [alias](alias_of), as pairs of the alias and the key.
     aliases: BTreeSet<(Digest, Digest)>,
     /// The last outcome that has left memory.
     forgotten: OutcomeNumber,
@@ -227,7 +236,7 @@ impl ShardState {
     pub(super) fn check_spelling(&self, reference: &Reference) -> Result<(), Refusal> {
         reference.check_new()?;
         let text = reference.as_str();
-        if !self.saved.has_v7_entry || text.is_ascii() {
+        if !self.rules().refuses_second_spellings() || text.is_ascii() {
             return Ok(());
         }
         reference.check_all_seen()?;
@@ -239,7 +248,7 @@ impl ShardState {
         Ok(())
     }
 
-    /// For a leader, who goes by all that it has in memory.
+    /// Where an open stands as to its reference, for a leader, who goes by all that it has in memory.
     pub fn use_of(&self, open: &Open, screened: Screened) -> Use {
         let Some((_, key)) = self.key_of(open) else { return Use::Free };
         let References { left_at, edition, .. } = self.references;
@@ -262,7 +271,7 @@ impl ShardState {
         match uses.find(|it| *it != Use::Free) {
             Some(Use::Taken) => Use::Respelt,
             Some(ending) => ending,
-            // That is said of the plain spelling, of which memory has a later decision.
+            // The archive spoke of the plain spelling, of which memory has a later decision.
             None if archived == Use::Taken => Use::Free,
             None => archived,
         }
@@ -297,7 +306,8 @@ impl ShardState {
         &self.decisions[self.decisions.find(serial).expect("its ending was noted as it left")]
     }
 
-    /// For every replica. They differ in how long they keep what is archived, so that must not count.
+    /// Judges an open's reference as every replica does. They differ in how long they keep what is archived, so that
+    /// must not count.
     pub(super) fn judge_claim(
         &self,
         slot: Slot,
@@ -313,7 +323,7 @@ impl ShardState {
         (Some(claim), if is_taken { Use::Taken } else { in_memory.unwrap_or(Use::Free) })
     }
 
-    /// For every replica, like [`Self::judge_claim`].
+    /// Notes an open that is turned away, by what every replica knows, like [`Self::judge_claim`].
     pub(super) fn turn_away(&mut self, slot: Slot, id: Id, claim: Claim) {
         let is_unarchived = self.use_in_memory(&claim.key, self.ended.archived()).is_some();
         let met = match is_unarchived.then(|| self.latest_in_memory(&claim.key)).flatten() {
@@ -323,7 +333,7 @@ impl ShardState {
         self.saved.duplicates.insert(id, (slot, met));
     }
 
-    /// For the decision that opens next.
+    /// Gives the reference to the decision that opens next.
     pub(super) fn take_reference(
         &mut self,
         index: LogIndex,
@@ -365,7 +375,7 @@ impl ShardState {
         }
     }
 
-    /// With the ledger position that it reveals.
+    /// The latest decision in memory with this reference, and the ledger position that it reveals.
     fn latest_in_memory(&self, key: &Digest) -> Option<(Decision, u64)> {
         match *self.references.latest.get(key)? {
             Latest::InArena(serial) => {
@@ -413,6 +423,14 @@ impl ShardState {
         self.lookup(committee, Search::Referenced(search), reveals)
     }
 
+    /// The last checkpoint whose outcomes can leave memory with no open waiting the longer for that, if
+    /// the index is complete up to `indexed`.
+    pub(crate) fn may_forget_through(&self, indexed: Option<LogIndex>) -> LogIndex {
+        let is_first = self.saved.first_reference_at.is_some() && self.references.left_at == 0;
+        // Otherwise no index is needed, or opens wait for all of it, which may take hours to make.
+        indexed.unwrap_or(if is_first { 0 } else { LogIndex::MAX })
+    }
+
     /// What any thread needs to screen references for this state.
     pub fn screening(&self) -> Screening {
         let References { left_at: through, edition, .. } = self.references;
@@ -420,7 +438,7 @@ impl ShardState {
             through,
             edition,
             lost_through: self.lost_through(),
-            cuts: self.saved.v7.abandoned.cuts.clone(),
+            cuts: self.saved.abandoned.cuts.clone(),
         }
     }
 }
@@ -435,12 +453,17 @@ pub struct Screening {
 
 impl Screening {
     /// Asks only the index, which is quick. [`Screened::No`] means that the archive must be read.
-    pub fn glance(&self, key: &Digest, archive: &impl ArchiveReader) -> Result<Screened, Failure> {
+    pub fn glance(
+        &self,
+        key: &Digest,
+        spelling: Spelling,
+        archive: &impl ArchiveReader,
+    ) -> Result<Screened, Failure> {
         // What is left of an archive frees nothing until the log has noted the loss, and holds references.
         if archive.lost().is_some_and(|it| it.through > self.lost_through) {
             return Err(Unknown::Busy.into());
         }
-        let may_be_taken = archive.may_be_referenced(key, self.through)?;
+        let may_be_taken = archive.may_be_referenced(key, spelling, self.through)?;
         Ok(if may_be_taken { Screened::No } else { Screened::Free(self.edition) })
     }
 
@@ -491,7 +514,7 @@ pub(super) struct Referenced {
     met: Option<Met>,
     /// The latest decision that has it, if that is in memory.
     resident: Option<Found>,
-    /// The one that this copy of the open has met, which may since have been dropped.
+    /// The decision that this copy of the open has met, which may since have been dropped.
     keeper: Option<Keeper>,
     /// Holds any earlier ones that are not archived.
     ended: Vec<Arc<Block>>,

@@ -11,9 +11,9 @@ const LACKS_ID: &str = "its terms sign no generation_id, so it could run twice a
     Upgrade the client to 0.8.0 or later, or copy the generation_id from a read of the committee";
 
 impl ShardState {
-    /// Only a leader asks, since older logs hold such requests. A log is at level 7 before its leader serves.
+    /// Only a leader asks, since older logs hold such requests. The rule is in force before any leader serves.
     pub(super) fn check_replay(&self, terms: &Terms) -> Result<(), Refusal> {
-        let is_taken = terms.generation_id.is_some() || !self.saved.has_v7_entry;
+        let is_taken = terms.generation_id.is_some() || !self.rules().requires_generation_ids();
         is_taken.then_some(()).ok_or_else(|| Refusal::invalid(LACKS_ID))
     }
 }

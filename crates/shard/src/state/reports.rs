@@ -9,27 +9,19 @@
 mod backers;
 mod docket;
 mod doubts;
-mod elders;
 mod holds;
-mod inferred;
-mod old_history;
 mod salvage;
 mod unfinished;
 
-pub(super) use backers::Backing;
-pub(super) use docket::first_report_bytes;
-pub(super) use elders::{Inquiries, Inquiry};
+pub(super) use backers::{Backing, implied_by};
+pub(super) use docket::{Docket, first_report_bytes};
 pub(super) use holds::Holds;
-pub(super) use inferred::CutShort;
-pub(super) use old_history::Unsearched;
-pub use old_history::{Finding, HistorySearch};
 pub use salvage::Witnessed;
 
 use super::folded::Next;
+use super::legacy::Elders;
 use super::share::Holder;
 use super::{ShardState, Slot};
-use backers::implied_by;
-use docket::Docket;
 use quorate_crypto::{PublicKey, Signature};
 use quorate_planted::planted;
 use quorate_protocol::ledger::{Filing, Record};
@@ -45,21 +37,21 @@ use std::sync::Arc;
 /// A leaver's reports stand. Past this many, a committee must settle them before it seats another key.
 const MAX_REPORTS_BY_LEAVERS: usize = 1000;
 
-/// Version 6 stores it as it is.
+/// What the state stores of all its committees' reports. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Reporting {
-    /// None is empty.
-    dockets: BTreeMap<Name, Docket>,
-    /// Those whose next thaw must pardon [`Suspect::LOST`].
+    /// The reports that stand in each committee. No docket is empty.
+    pub dockets: BTreeMap<Name, Docket>,
+    /// The committees whose next thaw must pardon [`Suspect::LOST`].
     doubted: BTreeSet<Name>,
-    elders: elders::Elders,
+    pub elders: Elders,
     staged: Option<salvage::Staged>,
 }
 
 impl ShardState {
-    fn docket(&self, committee: Name) -> &Docket {
+    pub(super) fn docket(&self, committee: Name) -> &Docket {
         static EMPTY: Docket = Docket::new();
-        self.saved.v6.reporting.dockets.get(&committee).unwrap_or(&EMPTY)
+        self.saved.reporting.dockets.get(&committee).unwrap_or(&EMPTY)
     }
 
     pub(super) fn count_reports(&self, committee: Name) -> usize {
@@ -81,7 +73,7 @@ impl ShardState {
 
     /// The committees in which a signed report stands.
     pub fn reported(&self) -> impl Iterator<Item = Name> {
-        let dockets = self.saved.v6.reporting.dockets.iter();
+        let dockets = self.saved.reporting.dockets.iter();
         dockets.filter(|(_, docket)| docket.has_any_signed()).map(|(name, _)| *name)
     }
 
@@ -106,7 +98,7 @@ impl ShardState {
         })
     }
 
-    /// Also returns whether it would change anything.
+    /// Checks a report. Returns its committee's slot, and whether it would change anything.
     pub(super) fn check_report(&self, report: &Report) -> Result<(Slot, bool), Refusal> {
         let Report { committee, since, reporter, .. } = *report;
         let slot = self.slot_of(committee)?;
@@ -140,10 +132,11 @@ impl ShardState {
         Ok((slot, true))
     }
 
-    /// For a key that counts as revoked. A full list says that of one which is about to get a seat too.
+    /// Whether a report may yet matter, of a key that counts as revoked. A full list says that of one which is about to
+    /// get a seat too.
     fn may_yet_matter(&self, slot: Slot, key: &PublicKey) -> Result<bool, Refusal> {
         let live = self.live_in(slot);
-        if !self.saved.has_v7_entry || key.is_among(&live.config().revoked) {
+        if !self.rules().takes_reports_of_newcomers() || key.is_among(&live.config().revoked) {
             return Ok(false);
         }
         // No freeze could follow from it, since a chain takes that spelling for revoked.
@@ -197,7 +190,7 @@ impl ShardState {
     /// Whoever makes or approves a proposal says that its [suspects](Proposal::suspects) are stolen.
     /// That bars a thaw however the proposal ends, since a thief may be who ends it.
     pub(super) fn imply(&mut self, slot: Slot, by: PublicKey, suspects: &[Suspect]) {
-        if self.saved.has_v6_entry {
+        if self.rules().keeps_reports() {
             suspects.iter().for_each(|stolen| self.file(slot, by, *stolen, None));
         }
     }
@@ -215,7 +208,7 @@ impl ShardState {
         // A pardon that is under way was signed without this report in sight, so it does not cover it.
         // That gives a reporter no more power, since a report of any other key bars it too.
         let settlement =
-            if self.saved.has_v7_entry { Epoch::revocations } else { Epoch::settlement };
+            if self.rules().reports_bar_pardons() { Epoch::revocations } else { Epoch::settlement };
         // A folded one that the report leaves standing is seldom unfolded.
         let is_suspect = |next: &Next| {
             let mut keys = stolen.key().into_iter().chain([&by]);
@@ -224,7 +217,7 @@ impl ShardState {
         self.bar_among(slot, is_suspect, |next| !settlement(next).settles(&stolen, &by));
     }
 
-    fn record_report(
+    pub(super) fn record_report(
         &mut self,
         slot: Slot,
         reporter: PublicKey,
@@ -264,7 +257,7 @@ impl ShardState {
 
     fn edit_docket(&mut self, slot: Slot, edit: impl FnOnce(&mut Docket)) {
         let committee = self.live_in(slot).committee();
-        let dockets = &mut self.saved.v6.reporting.dockets;
+        let dockets = &mut self.saved.reporting.dockets;
         let mut docket = dockets.remove(&committee).unwrap_or(Docket::new());
         let before = docket.bytes();
         edit(&mut docket);
@@ -274,7 +267,7 @@ impl ShardState {
     }
 
     /// Refuses a thaw or a pardon that leaves a report standing, even one that it implies itself.
-    /// From level 8, it also refuses to let a key leave in a freeze without being revoked.
+    /// By today's rules it also refuses to let a key leave in a freeze without being revoked.
     pub(super) fn check_not_barred(
         &self,
         proposal: &Proposal,
@@ -290,7 +283,7 @@ impl ShardState {
             let (reporter, settlement) = (proposal.proposer, next.settlement());
             let own = proposal.suspects(live).into_iter();
             let own = own.map(|key| StandingReport { key, reporter, is_signed: false });
-            let stands = |it: &StandingReport| match self.saved.has_v7_entry {
+            let stands = |it: &StandingReport| match self.rules().reports_outlive_reporters() {
                 true => !settlement.ends(it, live),
                 false => !settlement.settles(&it.key, &it.reporter),
             };
@@ -311,29 +304,22 @@ impl ShardState {
                 keys.sort();
                 return Err(Refusal::Reported { keys });
             }
-            // Under such an epoch a leader of 0.8.0 may have refused it for good.
-            if !keys.is_empty() && self.was_live_before_level_7(live) {
+            // Under such an epoch a leader of an earlier release may have refused it for good.
+            if !keys.is_empty() && self.is_legacy_epoch(live) {
                 let whose = "this pardon, which may leave out no report until the committee has \
                     rotated after `finish-upgrade`; `rotation propose --drill` will do";
                 return Err(Refusal::limit("pardoned_keys", MAX_PARDONED as u64, whose));
             }
         }
-        if self.saved.has_v8_entry && !planted!("key-leaves-in-a-freeze") {
+        if self.rules().revokes_leavers_in_a_freeze() && !planted!("key-leaves-in-a-freeze") {
             live.check_leavers(next).map_err(Refusal::invalid)?;
         }
         proposal.check_carried(live).map_err(Refusal::invalid)
     }
 
-    /// A salvage forgets this, but no request outlives that.
-    fn was_live_before_level_7(&self, live: &Epoch) -> bool {
-        let position = |slot| self.committee(slot).live().ledger_position;
-        let is_old = |slot| position(slot) <= self.saved.v7.ledger_length_before;
-        !self.saved.has_v7_entry || self.slot_of(live.committee()).is_ok_and(is_old)
-    }
-
     /// The reports that outlast the pardon of `next`, since it is partial or their keys are held.
     fn left_out_by(&self, slot: Slot, next: &Epoch, parent: &Epoch) -> Vec<Filing> {
-        if !self.saved.has_v7_entry || next.pardoned().is_none() {
+        if !self.rules().allows_partial_pardons() || next.pardoned().is_none() {
             return Vec::new();
         }
         let (committee, since, settlement) =
@@ -392,8 +378,8 @@ impl ShardState {
         next: &'a Epoch,
         parent: &'a Epoch,
     ) -> impl Fn(&StandingReport) -> bool + use<'a> {
-        let (settlement, is_v7) = (next.settlement(), self.saved.has_v7_entry);
-        move |it| match is_v7 && !next.must_settle(parent) {
+        let (settlement, rules) = (next.settlement(), self.rules());
+        move |it| match rules.reports_outlive_reporters() && !next.must_settle(parent) {
             true => !settlement.ends(it, parent),
             // A thaw has covered what stood as it was proposed. The rest is by those whom it revokes.
             false => next.pardoned().is_none() && !settlement.settles(&it.key, &it.reporter),

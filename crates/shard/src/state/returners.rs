@@ -8,14 +8,13 @@
 //! Keys are compared by [identity](PublicKey::identity), and the live epoch is searched too. To seat a
 //! member's key in another spelling would look like its revocation, and leave the seat to its thief.
 
+use super::ProposalState;
 use super::lookup::{ReadAhead, Search};
 use super::{ArchiveReader, Lookup, ShardState};
 use foldhash::{HashMap, HashSet};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{
-    Choice, Epoch, Failure, Link, MAX_REVOKED, Proposal, Refusal, Request, Subject,
-};
+use quorate_protocol::{Choice, Epoch, Failure, Link, MAX_REVOKED, Proposal, Refusal, Request};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -34,7 +33,7 @@ pub(crate) type Place = Arc<AtomicU64>;
 #[derive(Default)]
 pub(super) struct Vettings {
     live: Option<Hash>,
-    /// Each with the hash of the epoch that is proposed.
+    /// Each proposer's vettings, each with the hash of the epoch that is proposed.
     by_proposer: HashMap<PublicKey, VecDeque<(Hash, Place)>>,
 }
 
@@ -43,7 +42,7 @@ pub(super) struct Vetting {
     next: Arc<Epoch>,
     place: Place,
     at_the_gate: Vec<Arc<Link>>,
-    /// Below level 7 the next leader may vet less, and so take a delayed copy.
+    /// Under old rules the next leader may vet less, and so take a delayed copy.
     may_be_overruled: bool,
 }
 
@@ -88,34 +87,37 @@ fn added<'a>(live: &'a Epoch, next: &'a Epoch) -> impl Iterator<Item = &'a Publi
     next.keys().filter(move |key| !held.contains(key))
 }
 
-impl ShardState {
-    /// The proposal that `request` brings nearer to executing.
-    pub(super) fn furthered_by(&self, request: &Request) -> Option<Proposal> {
-        match request {
-            Request::Vote(it)
-                if (it.subject, it.choice) == (Subject::Proposal, Choice::Approve) =>
-            {
-                let proposal = self.proposal_of(it.committee, &it.id)?;
-                (proposal.outcome == Outcome::Open).then(|| proposal.body())
-            }
-            _ => request.proposal().map(|it| it.body.clone()),
-        }
+/// The proposal that `request` brings nearer to executing, given the one that it [votes on](ShardState::voted_on).
+pub(super) fn furthered_by(
+    request: &Request,
+    voted_on: Option<&ProposalState>,
+) -> Option<Proposal> {
+    match request {
+        Request::Vote(vote) => voted_on
+            .filter(|it| (vote.choice, it.outcome) == (Choice::Approve, Outcome::Open))
+            .map(ProposalState::body),
+        _ => request.proposal().map(|it| it.body.clone()),
     }
+}
 
+impl ShardState {
     /// For a request that the rules allow: the search that must come before it is logged, if any must.
-    pub(super) fn vetting_for(&self, request: &Request) -> Option<Search> {
-        let proposal = &self.furthered_by(request)?;
+    pub(super) fn vetting_for(
+        &self,
+        request: &Request,
+        voted_on: Option<&ProposalState>,
+    ) -> Option<Search> {
+        let proposal = &furthered_by(request, voted_on)
+            .filter(|it| it.next.config().revoked.len() >= MAX_REVOKED)?;
         let (next, name) = (&proposal.next, proposal.next.committee());
         let slot = self.slot_of(name).ok()?;
         let live = self.live_in(slot);
-        if next.config().revoked.len() < MAX_REVOKED || added(live, next).next().is_none() {
-            return None;
-        }
+        added(live, next).next()?;
         let place =
             self.sightings.vettings.borrow_mut().entry(slot).or_default().place_of(proposal);
         (place.load(Relaxed) <= live.number()).then(|| {
             let at_the_gate = self.links_at_the_gate(name);
-            let may_be_overruled = !self.saved.has_v7_entry;
+            let may_be_overruled = !self.rules().vetting_is_final();
             Search::Vetting(Vetting { next: next.clone(), place, at_the_gate, may_be_overruled })
         })
     }

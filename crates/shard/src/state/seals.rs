@@ -37,7 +37,7 @@ pub(super) struct Seals {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Seal {
     winner: Serial,
-    /// That of its link.
+    /// The position of the rotation's link in the ledger.
     position: u64,
 }
 
@@ -58,7 +58,7 @@ impl Draft {
         self.batch.commands.insert(0, Command::Activate { length });
     }
 
-    /// Lets the routine rotations that pass in it be sealed.
+    /// Lets the routine rotations that pass in this entry be sealed.
     pub fn allow_seals(&mut self) {
         let may_pass = |it| matches!(it, &Command::VoteOnProposal(_) | &Command::Enact { .. });
         if self.batch.commands.iter().any(may_pass) {
@@ -70,12 +70,12 @@ impl Draft {
 impl ShardState {
     /// Whether the log's level has seals.
     pub fn can_seal(&self) -> bool {
-        self.saved.has_v8_entry
+        self.rules().can_seal()
     }
 
     /// The position of the first sealed link past `length`.
     pub fn next_seal(&self, length: u64) -> Option<u64> {
-        self.saved.v8.seals.sealed.values().map(|it| it.position).filter(|at| *at > length).min()
+        self.saved.seals.sealed.values().map(|it| it.position).filter(|at| *at > length).min()
     }
 
     /// Whether the record at `position` of the ledger is a sealed link.
@@ -107,7 +107,7 @@ impl ShardState {
     }
 
     fn seal_of(&self, committee: Name) -> Option<Seal> {
-        let sealed = Some(&self.saved.v8.seals.sealed).filter(|it| !it.is_empty())?;
+        let sealed = Some(&self.saved.seals.sealed).filter(|it| !it.is_empty())?;
         sealed.get(self.slots.get(&committee)?).copied()
     }
 
@@ -119,7 +119,7 @@ impl ShardState {
     /// A position that reveals all that is active.
     pub(super) fn last_active_change(&self) -> u64 {
         let last = self.saved.ledger.last_change(|at| self.has_seal_at(at));
-        last.max(self.saved.v8.seals.inherited_position)
+        last.max(self.saved.seals.inherited_position)
     }
 
     fn sealed_link(&self, seal: Seal) -> &Arc<Link> {
@@ -132,7 +132,7 @@ impl ShardState {
     /// Seals the link of a proposal that has passed, if it may be. No payment and no report can depend on when
     /// such a rotation takes effect, and no rival of it can execute by the clock.
     pub(super) fn seals(&mut self, winner: Serial, link: &Arc<Link>) -> bool {
-        if !self.saved.v8.seals.is_allowed {
+        if !self.saved.seals.is_allowed {
             return false;
         }
         let state = &self.saved.proposals[&winner];
@@ -148,11 +148,11 @@ impl ShardState {
                     && self.count_reports(live.committee()) == 0
                     && !self.is_revoking(slot));
         if is_routine {
-            if !std::mem::replace(&mut self.saved.v8.seals.has_begun, true) {
+            if !std::mem::replace(&mut self.saved.seals.has_begun, true) {
                 self.saved.ledger.append(Record::Sealing);
             }
             let position = self.record_link(slot, link);
-            self.saved.v8.seals.sealed.insert(slot, Seal { winner, position });
+            self.saved.seals.sealed.insert(slot, Seal { winner, position });
         }
         is_routine
     }
@@ -163,15 +163,15 @@ impl ShardState {
     }
 
     fn activate_seals(&mut self, length: u64, least_position: u64) {
-        let sealed = self.saved.v8.seals.sealed.iter().map(|(slot, it)| (it.position, *slot));
+        let sealed = self.saved.seals.sealed.iter().map(|(slot, it)| (it.position, *slot));
         for slot in BTreeMap::from_iter(sealed.filter(|it| it.0 <= length)).into_values() {
             self.activate_seal(slot, least_position);
         }
     }
 
-    /// Returns whether the committee had one.
+    /// Puts the committee's sealed rotation into force. Returns whether the committee had one.
     pub(super) fn activate_seal(&mut self, slot: Slot, least_position: u64) -> bool {
-        let Some(seal) = self.saved.v8.seals.sealed.remove(&slot) else { return false };
+        let Some(seal) = self.saved.seals.sealed.remove(&slot) else { return false };
         let link = self.sealed_link(seal).clone();
         self.finish_rotation(seal.winner, &link, seal.position.max(least_position));
         true
@@ -182,21 +182,21 @@ impl ShardState {
     /// The old one may also have logged an open under the old epoch, in a tail that a rollback can bring back.
     /// If the new one reports that open under the new epoch, the ledger must prove that tail to be out of date.
     pub(super) fn inherit_seals(&mut self) {
-        if self.saved.v8.seals.sealed.is_empty() || planted!("seal-outlives-an-election") {
+        if self.saved.seals.sealed.is_empty() || planted!("seal-outlives-an-election") {
             return;
         }
         if !planted!("seal-is-inherited-without-a-mark") {
-            self.saved.v8.seals.inherited_position = self.saved.ledger.owe_mark_of_term();
+            self.saved.seals.inherited_position = self.saved.ledger.owe_mark_of_term();
         }
-        self.activate_seals(u64::MAX, self.saved.v8.seals.inherited_position);
+        self.activate_seals(u64::MAX, self.saved.seals.inherited_position);
         self.skip_ended_deadlines();
     }
 
     /// Must come before an entry's opens. An auditor takes it that no decision outlives the date of the next
     /// epoch by more than the longest life, so an open that would do so finds that epoch live.
     pub(super) fn bound_seals(&mut self, opens: &[OpenEffect]) {
-        self.saved.v8.seals.is_allowed = false;
-        let sealed = &self.saved.v8.seals.sealed;
+        self.saved.seals.is_allowed = false;
+        let sealed = &self.saved.seals.sealed;
         if sealed.is_empty() {
             return;
         }
@@ -220,7 +220,7 @@ impl ShardState {
     /// be answered after the activation.
     pub(super) fn makes_way_for(&mut self, command: &Command) -> bool {
         use Command::*;
-        if self.saved.v8.seals.sealed.is_empty() {
+        if self.saved.seals.sealed.is_empty() {
             return true;
         }
         match command {

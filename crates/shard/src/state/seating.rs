@@ -7,10 +7,10 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::Epoch;
 use std::hash::BuildHasher;
 
-/// It may name committees that a key has left, so the caller looks at their epochs.
+/// The committees of each key. It may name some that a key has left, so the caller looks at their epochs.
 #[derive(Default)]
 pub(super) struct Seating {
-    /// By a secret hash of the key.
+    /// The committees' slots, by a secret hash of the key.
     slots: Option<HashMap<u64, Vec<Slot>>>,
     /// Entries since it was built, and then.
     len: usize,

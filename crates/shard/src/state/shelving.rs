@@ -12,7 +12,7 @@ use quorate_shelf::{List, PackRef};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// A pack that most replicas have found in every store. Version 8 stores it as it is.
+/// A pack that most replicas have found in every store. Its fields are a stored layout.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Shelved {
     /// The last entry of the list for which it was made.
@@ -23,25 +23,25 @@ pub struct Shelved {
     pub mark: Option<Mark>,
 }
 
-/// What is remembered of a checkpoint. Version 8 stores it as it is.
+/// What is remembered of a checkpoint. Its fields are a stored layout.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Mark {
-    /// Its entry.
+    /// The checkpoint's entry.
     pub index: LogIndex,
     /// See [`ShardState::forgotten_before`].
     pub stamp: u64,
-    /// Nothing that was archived after it refers to an earlier entry.
+    /// Nothing that was archived after the checkpoint refers to an earlier entry than this.
     pub oldest_needed: LogIndex,
 }
 
-/// Version 8 stores it as it is.
+/// What the shard has on the shelf, and how much of that is still needed. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub struct Shelving {
     /// The packs.
     pub list: Arc<List>,
-    /// The log's time when the last was added.
+    /// The log's time when the last pack was added.
     pub added_ms: Millis,
-    /// The last of each cohort of the retention, oldest first.
+    /// The last checkpoint of each cohort of the retention, oldest first.
     marks: Vec<Mark>,
     /// The newest mark that is past the retention. What was archived up to there may go.
     pub expired: Option<Mark>,
@@ -53,12 +53,13 @@ pub struct Shelving {
 impl ShardState {
     /// What it has on the shelf.
     pub fn shelving(&self) -> &Shelving {
-        &self.saved.v8.shelving
+        &self.saved.shelving
     }
 
     pub(super) fn apply_shelved(&mut self, Shelved { after, pack, mark }: Shelved) {
-        let shelving = &mut self.saved.v8.shelving;
-        if after == shelving.list.last() && after < pack.first && self.saved.has_v8_entry {
+        let rules = self.rules();
+        let shelving = &mut self.saved.shelving;
+        if after == shelving.list.last() && after < pack.first && rules.can_shelve() {
             Arc::make_mut(&mut shelving.list).push(pack);
             shelving.added_ms = self.saved.time_ms;
             let newest = shelving.marks.last().or(shelving.expired.as_ref()).map(|it| it.index);
@@ -69,7 +70,7 @@ impl ShardState {
 
     /// Call this once the cohorts or the marks have changed.
     pub(super) fn follow_marks(&mut self) {
-        let (retention, shelving) = (&self.saved.retention, &mut self.saved.v8.shelving);
+        let (retention, shelving) = (&self.saved.retention, &mut self.saved.shelving);
         let past = shelving.marks.partition_point(|it| it.stamp < retention.forgotten_before);
         for mark in shelving.marks.drain(..past) {
             shelving.kept_from = shelving.expired.replace(mark).map_or(0, |it| it.oldest_needed);

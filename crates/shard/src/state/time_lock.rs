@@ -23,7 +23,8 @@ pub(super) struct Timer {
     pub approved_ms: Millis,
     /// The time of the first step. That of the approval rests on clocks as heard before it came.
     pub counted_from_ms: Millis,
-    /// Nothing until the first step after the approval, since part of that step came before it.
+    /// How much of the wait has been served. It is `None` until the first step after the approval, since part of that
+    /// step came before it.
     pub served_ms: Option<Millis>,
 }
 
@@ -73,7 +74,7 @@ impl ShardState {
     /// than one that has their checkpoint.
     pub(super) fn raise_alarm(&mut self, serial: Serial, cause: AlarmCause) {
         let state = &self.saved.proposals[&serial];
-        let Some(lock) = state.lock().filter(|_| self.saved.has_v3_entry) else { return };
+        let Some(lock) = state.lock().filter(|_| self.rules().raises_alarms()) else { return };
         self.announce_proposal(serial, Some(Alarm { cause, lock }));
     }
 
@@ -85,7 +86,8 @@ impl ShardState {
         })
     }
 
-    /// Of rivals that are due together, the one that was proposed first executes.
+    /// Advances every time lock by this span. Of rivals that are due together, the one that was proposed first
+    /// executes.
     pub(super) fn apply_served(&mut self, span_ms: Millis) {
         let now = self.saved.time_ms;
         let (mut due, mut next_step_ms) = (Vec::new(), None::<Millis>);

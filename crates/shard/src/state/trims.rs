@@ -12,13 +12,13 @@ use serde::{Deserialize, Serialize};
 /// A checkpoint up to which a store's archive has nothing. There may have been nothing.
 #[derive(Debug, Clone, Copy)]
 pub struct Trimmed {
-    /// Its entry.
+    /// The checkpoint's entry.
     pub index: LogIndex,
     /// See [`ShardState::forgotten_before`].
     pub stamp: u64,
 }
 
-/// Version 6 stores it as it is.
+/// What the log knows of the checkpoints that have archived anything. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Trims {
     /// One for each cohort that has archived anything, and one for what is in no cohort yet.
@@ -41,7 +41,7 @@ struct Archiving {
 pub(super) struct Dropped {
     /// A reader has missed none of it, if every date since its place is later than this.
     pub date_ms: Millis,
-    /// None if an earlier format archived all of it.
+    /// The uptime at that end, or `None` if an earlier format archived all that is dropped.
     pub uptime_ms: Option<Millis>,
 }
 
@@ -79,30 +79,31 @@ impl Trims {
 impl ShardState {
     /// The checkpoint of this entry archives something. Earlier ones have the outcomes up to `before`.
     pub(super) fn note_archiving(&mut self, before: OutcomeNumber) {
-        if self.saved.has_v6_entry {
+        let rules = self.rules();
+        if rules.counts_uptime() {
             let (first, uptime_ms) = (self.progress().index, self.uptime_ms());
-            let (retention, trims) = (&self.saved.retention, &mut self.saved.v6.trims);
+            let (retention, trims) = (&self.saved.retention, &mut self.saved.trims);
             let date_ms = retention.released.opened_ms.min(self.saved.time_ms);
             trims.kept.push(Archiving { first, stamp: retention.age_ms, uptime_ms, date_ms });
             trims.join(|stamp| stamp);
-            if self.saved.has_v7_entry && trims.kept.last().is_some_and(|it| it.first == first) {
-                self.saved.v7.archived_before.insert(first, before);
+            if rules.numbers_cohorts() && trims.kept.last().is_some_and(|it| it.first == first) {
+                self.saved.archived_before.insert(first, before);
             }
         }
     }
 
     /// Call this once the cohorts have changed.
     pub(super) fn follow_cohorts(&mut self) {
-        let (retention, trims) = (&self.saved.retention, &mut self.saved.v6.trims);
+        let (retention, trims) = (&self.saved.retention, &mut self.saved.trims);
         let past = trims.kept.partition_point(|it| it.stamp < retention.forgotten_before);
         trims.forgotten = trims.kept.drain(..past).next_back().or(trims.forgotten);
         trims.join(|stamp| retention.cohorts.partition_point(|it| it.stamp < stamp) as u64);
         let is_kept = |first: LogIndex| trims.kept.iter().any(|it| it.first == first);
-        self.saved.v7.archived_before.retain(|first, _| is_kept(*first));
+        self.saved.archived_before.retain(|first, _| is_kept(*first));
     }
 
     pub(super) fn known_trims(&self) -> KnownTrims {
-        let trims = self.saved.v6.trims.clone();
+        let trims = self.saved.trims.clone();
         let first_stamp = trims.kept.first().map_or(u64::MAX, |it| it.stamp);
         let earlier = self.saved.retention.cohorts.iter().take_while(|it| it.stamp < first_stamp);
         KnownTrims { earlier: earlier.map(|it| (it.stamp, it.horizon.opened_ms)).collect(), trims }

@@ -37,7 +37,7 @@ pub(super) fn epoch_bytes(epoch: &Epoch) -> u64 {
     512 + SEAT_BYTES * epoch.size() as u64
 }
 
-/// With all the votes that it may come to hold. Their envelopes are charged as they come.
+/// The bytes of a proposal, with all the votes that it may come to hold. Their envelopes are charged as they come.
 pub(super) fn proposal_bytes(parent: &Epoch, next: &Epoch) -> u64 {
     epoch_bytes(parent) + 2 * epoch_bytes(next)
 }
@@ -68,9 +68,9 @@ impl ProposalState {
 #[derive(Default, Clone)]
 #[repr(C)]
 pub(super) struct Usage {
-    /// Those in the arena.
+    /// The decisions in the arena.
     pub decisions: u64,
-    /// Of those, and of the old epochs that they hold.
+    /// The bytes of those decisions, and of the old epochs that they hold.
     pub decision_bytes: u64,
     pub long_ids: u64,
     pub proposal_bytes: u64,
@@ -119,7 +119,7 @@ pub(super) struct Totals {
     pub holdings: Holdings,
     /// The bytes of each key's proposals, in all committees.
     pub by_proposer: foldhash::HashMap<PublicKey, u64>,
-    /// Those of the proposals that have executed since the last checkpoint. They needed no room.
+    /// The bytes of the proposals that have executed since the last checkpoint. They needed no room.
     pub executed_bytes: u64,
     /// Every proposal that is [in place](super::places), and some that were.
     pub in_place: BTreeSet<(Slot, Serial)>,
@@ -160,7 +160,7 @@ impl ShardState {
         self.totals.holdings.of_mut(slot).into_iter().for_each(change);
     }
 
-    /// For an open that was logged, and whose id is remembered.
+    /// Charges an open that was logged, and whose id is remembered.
     pub(super) fn charge_request(&mut self, slot: Slot, opener: Seat, id: &Id, payload_bytes: u32) {
         let now = self.saved.time_ms;
         let committee = self.committee_mut(slot);
@@ -226,7 +226,7 @@ impl ShardState {
         });
     }
 
-    /// For a change in the bytes of a committee's reports.
+    /// Charges a change in the bytes of a committee's reports.
     pub(super) fn charge_reports(&mut self, slot: Slot, before: u64, after: u64) {
         self.charge(slot, |it| it.report_bytes = (it.report_bytes + after).saturating_sub(before));
     }
@@ -247,7 +247,7 @@ impl ShardState {
         }
     }
 
-    /// For a change to a proposal that had so many bytes.
+    /// Charges a change to a proposal that had `before` bytes.
     pub(super) fn charge_change(&mut self, serial: Serial, before: u64) {
         let state = self.proposal_mut(serial);
         state.next.folded().is_some().then(|| state.votes.shrink_to_fit());

@@ -363,12 +363,7 @@ fn a_thief_who_founds_under_his_victims_credential_keeps_out_no_revocation() {
 
 #[test]
 fn nor_in_a_committee_that_has_revoked_as_many_keys_as_it_has() {
-    let answer = revoke_at_the_ceiling("xyz");
-    assert!(
-        !matches!(answer, Err(Refusal::LimitReached { .. })),
-        "open bug M103: it finds no room"
-    );
-    assert_eq!(answer, Ok(Outcome::Executed));
+    assert_eq!(revoke_at_the_ceiling("xyz"), Ok(Outcome::Executed));
 }
 
 #[test]

@@ -16,6 +16,8 @@ pub(super) struct Mounts {
     shown: Found,
     /// The other directory, which has no image until a node has written to it.
     hidden: (Found, Option<SimImage>),
+    /// If an old list comes back with the other directory: what it names, and what it replaces.
+    old_list: Option<(Token, Token)>,
     is_blank: bool,
 }
 
@@ -36,7 +38,14 @@ impl Mounts {
     pub fn new(id: NodeId) -> Self {
         let named = Token::next(None, &[].into(), id.into());
         let shown = directory(Contents::Ledgers, Some(named.clone()));
-        Self { id, named, shown, hidden: (directory(Contents::Lost, None), None), is_blank: false }
+        Self {
+            id,
+            named,
+            shown,
+            hidden: (directory(Contents::Lost, None), None),
+            old_list: None,
+            is_blank: false,
+        }
     }
 
     /// Mounts or unmounts the disk of a stopped node.
@@ -47,6 +56,21 @@ impl Mounts {
             None => disk.wipe(),
         }
         std::mem::swap(&mut self.shown, &mut self.hidden.0);
+        // The newer list is put back with its directory, unless the node has written another since.
+        if let Some((other, own)) = self.old_list.take().filter(|it| it.1 == self.named) {
+            (self.named, self.old_list) = (other.clone(), Some((own, other)));
+        }
+    }
+
+    /// Takes a copy of a stopped node, and starts it. The other directory is then what unpacking that copy
+    /// over the disk would leave, at worst: the marks of both, and only the old data.
+    pub fn start_beside_a_mix(&mut self, world: &mut World) -> Verdict {
+        self.copy_to_mount_point(world);
+        let (old, verdict) = (self.named.clone(), self.start(world));
+        self.hidden.0.tokens.extend(self.shown.tokens.clone());
+        self.hidden.0.swept_for.extend(self.shown.swept_for.clone());
+        self.old_list = world.rng.random::<bool>().then(|| (old, self.named.clone()));
+        verdict
     }
 
     /// Leaves the original under the mount point, as a move to a new disk does.

@@ -5,7 +5,7 @@ use crate::{World, operator};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
     Answer, Choice, Config, Epoch, Failure, Link, Millis, Name, NodeId, Nonce, Open, Payload,
-    Proposal, Reply, Request, ShardId, Subject, Terms, Vote,
+    Proposal, Reply, Request, ShardId, Signed, Subject, Terms, Vote,
 };
 use rand::Rng;
 use std::sync::Arc;
@@ -26,19 +26,29 @@ pub(super) fn is_execution(answer: &Answer) -> bool {
 
 impl Loner {
     pub fn found(world: &mut World, prefix: &str, shard: ShardId, via: NodeId) -> Self {
+        Self::found_with(world, prefix, shard, via, Config::new(vec![operator(1).1], 1))
+    }
+
+    /// Its members are the first operators from 1 on. The caller signs for the others.
+    pub fn found_with(
+        world: &mut World,
+        prefix: &str,
+        shard: ShardId,
+        via: NodeId,
+        config: Config,
+    ) -> Self {
         let mut names = (0..).filter_map(|at| format!("{prefix}{at}").parse::<Name>().ok());
         let name = names.find(|it| it.shard(world.scenario.shards) == shard).expect("a name");
-        let (key, member) = operator(1);
+        let keys = (1..=config.members.len()).map(|it| operator(it).0);
         let mut loner = Self { epoch: Arc::new(world.charter.fleet_genesis()), via };
         let asked = loner.insist(world, &Request::Founding { committee: name });
         let Ok(Reply::Founding { generation_id }) = asked else {
             panic!("{asked:?} names no generation")
         };
-        let config = Config::new(vec![member], 1);
         let epoch = Epoch::first_in(generation_id, world.charter.network(), name, config)
             .expect("a valid epoch");
         loner.epoch = Arc::new(epoch.clone());
-        loner.insist(world, &Request::Found(Link::found(epoch, [key]).into())).expect("a founding");
+        loner.insist(world, &Request::Found(Link::found(epoch, keys).into())).expect("a founding");
         loner
     }
 
@@ -88,13 +98,19 @@ impl Loner {
         [Request::Open(Box::new(open.sign(key))), Request::Vote(vote)]
     }
 
+    /// It is not sent.
+    pub fn proposal(&self, world: &mut World, config: Config) -> Signed<Proposal> {
+        let (key, terms) = (operator(1).0, self.terms(world, 2 * PATIENCE_MS));
+        let next = Arc::new(self.epoch.successor(config).expect("an epoch"));
+        Proposal { next, proposer: key.public_key(), terms }.sign(key)
+    }
+
     /// Proposes the next epoch, and returns it with the vote that would execute it.
     pub fn propose(&self, world: &mut World) -> (Arc<Epoch>, Request) {
-        let (key, terms) = (operator(1).0, self.terms(world, 2 * PATIENCE_MS));
-        let next = Arc::new(self.epoch.successor(self.epoch.config().clone()).expect("an epoch"));
-        let proposal = Proposal { next: next.clone(), proposer: key.public_key(), terms };
-        let vote = Vote::sign(Subject::Proposal, &self.epoch, proposal.id(), Choice::Approve, key);
-        self.insist(world, &Request::Propose(Box::new(proposal.sign(key)))).expect("a proposal");
+        let proposal = self.proposal(world, self.epoch.config().clone());
+        let (next, id) = (proposal.body.next.clone(), proposal.body.id());
+        let vote = Vote::sign(Subject::Proposal, &self.epoch, id, Choice::Approve, operator(1).0);
+        self.insist(world, &Request::Propose(Box::new(proposal))).expect("a proposal");
         (next, Request::Vote(vote))
     }
 

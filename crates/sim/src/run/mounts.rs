@@ -2,6 +2,7 @@
 //! any order. One may be dead. The approval that came just before the cut must outlast that.
 //!
 //! A mount point is empty, or holds what its node has left there. The node's own rule judges which counts.
+//! In the place of a mount point, a node may be shown its disk with an old copy unpacked over it.
 
 use super::Run;
 use super::directories::Mounts;
@@ -33,14 +34,25 @@ impl Run {
         }
     }
 
-    pub(super) fn prove_mounts(&mut self) {
+    /// A node's first start leaves no record of a sweep in these marks, so it starts once before the copy.
+    fn prepare_a_mix(&mut self, mounts: &mut Mounts) {
+        for start in [Mounts::start, Mounts::start_beside_a_mix] {
+            mounts.kill(&mut self.world);
+            assert!(start(mounts, &mut self.world).counts());
+        }
+        self.world.sleep(2000);
+        self.await_health();
+    }
+
+    pub(super) fn prove_mounts(&mut self, has_mixes: bool) {
         let network = self.await_health().network;
         let nodes = Vec::from_iter(network.nodes.iter().map(|it| it.id));
         let shard = self.world.rng.random_range(0..self.world.scenario.shards);
         let mut mounts = BTreeMap::from_iter(nodes.iter().map(|&id| (id, Mounts::new(id))));
-        if self.world.rng.random() {
+        if has_mixes || self.world.rng.random() {
             for id in group_of(&self.world, shard, &nodes).map_or(Vec::new(), |it| it.1) {
-                self.leave_a_copy(mounts.get_mut(&id).expect("a node"));
+                let prepare = if has_mixes { Self::prepare_a_mix } else { Self::leave_a_copy };
+                prepare(self, mounts.get_mut(&id).expect("a node"));
             }
         }
         let world = &mut self.world;

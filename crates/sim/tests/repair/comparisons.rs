@@ -10,35 +10,27 @@ use quorate_protocol::fleet::{LEVEL, Order};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Failure, Id, NodeId, Reply, Request};
+use quorate_sim::foreign::{at_another_time, without_the_vote};
 use quorate_sim::{LEVEL_OF_OLD_DATA, Scenario, Stores};
 use quorate_store::Disk;
 
 /// Whichever node leads, it is in one of these.
 const PAIRS: [[NodeId; 2]; 3] = [[0, 1], [2, 3], [4, 0]];
 
-/// As a leader that never got the vote would have logged there. An entry begins with a version, and with
-/// its index and term as varints.
-fn without_the_vote(entry: &[u8]) -> Bytes {
-    const MARKER: u8 = 3;
-    let term_ends = (1..entry.len()).filter(|at| entry[*at] < 128).nth(1).unwrap();
-    [&entry[..=term_ends], &[MARKER]].concat().into()
-}
-
-/// Adds 128 ms to the batch's first date, which is a varint of six bytes.
-fn at_a_later_time(entry: &[u8]) -> Bytes {
-    let upper_half = [21, 28, 35].map(|shift| (1_800_000_000_000_u64 >> shift) as u8 & 127);
-    let is_date = |it: &[u8]| (0..3).all(|nth| it[3 + nth] & 127 == upper_half[nth]);
-    let mut entry = entry.to_vec();
-    let date = entry.windows(6).position(is_date).unwrap();
-    entry[date + 1] += 1;
-    entry.into()
-}
-
 /// A fleet of level 6, and the decision whose only vote is in the entry `voted_at`.
 struct Voted {
     fleet: Fleet,
     id: Id,
     voted_at: u64,
+}
+
+impl Aged {
+    /// Deletes the files of a stopped node's log that have this ending.
+    fn lose_files(&mut self, node: NodeId, ending: &str) {
+        let (files, disk) = (self.files(node, "log", ending), self.disk(node));
+        files.iter().for_each(|(path, _)| disk.remove(path).unwrap());
+        disk.sync_dir("log").unwrap();
+    }
 }
 
 impl Voted {
@@ -89,14 +81,19 @@ impl Voted {
         (outcome, voted_ms)
     }
 
-    /// No node gives another answer, neither at first nor while the spoilt nodes are refilled in turn.
-    fn assert_only(&mut self, truth: &(Outcome, Vec<u64>), spoilt: &[NodeId]) {
+    /// Each node gives the true answer, or none.
+    fn assert_no_other(&mut self, truth: &(Outcome, Vec<u64>)) {
         for (node, _) in ALL.into_iter().cycle().zip(0..20) {
             match self.fleet.aged.script.world.call(node, self.request()) {
                 Ok(Reply::Certificate(it)) => assert_eq!(&(it.outcome, it.voted_ms), truth),
                 other => assert!(matches!(other, Err(Failure::Unknown(_))), "{other:?}"),
             }
         }
+    }
+
+    /// No node gives another answer, neither at first nor while the spoilt nodes are refilled in turn.
+    fn assert_only(&mut self, truth: &(Outcome, Vec<u64>), spoilt: &[NodeId]) {
+        self.assert_no_other(truth);
         // A refill may copy the foreign entry from a node that still has it.
         spoilt.iter().for_each(|node| self.fleet.aged.script.world.kill(*node));
         spoilt.iter().for_each(|node| self.fleet.aged.disk(*node).wipe());
@@ -125,12 +122,7 @@ fn no_lost_archive_or_checkpoint_is_computed_from_a_foreign_entry() {
     for (spoilt, lost) in PAIRS.into_iter().flat_map(|it| [(it, ".archive"), (it, ".checkpoint")]) {
         let mut voted = Voted::new(true);
         voted.spoil(&spoilt, without_the_vote);
-        for node in ALL {
-            let (files, disk) =
-                (voted.fleet.aged.files(node, "log", lost), voted.fleet.aged.disk(node));
-            files.iter().for_each(|(path, _)| disk.remove(path).unwrap());
-            disk.sync_dir("log").unwrap();
-        }
+        ALL.into_iter().for_each(|node| voted.fleet.aged.lose_files(node, lost));
         voted.fleet.migrate();
         assert!(voted.fleet.aged.damaged().iter().all(|it| *it > 0), "{lost} was computed");
         voted.assert_only(&truth, &spoilt);
@@ -142,7 +134,7 @@ fn no_certificate_has_the_time_of_a_foreign_entry() {
     let truth = Voted::truth(true);
     for spoilt in PAIRS {
         let mut voted = Voted::new(true);
-        voted.spoil(&spoilt, at_a_later_time);
+        voted.spoil(&spoilt, at_another_time);
         voted.fleet.migrate();
         voted.assert_only(&truth, &spoilt);
     }
@@ -154,7 +146,7 @@ fn no_foreign_entry_moves_to_the_shelf_while_a_replica_has_the_true_one() {
     let (_, true_times) = Voted::truth(true);
     for spoilt in [&[0, 1, 2, 3][..], &[1, 2, 3, 4], &[]] {
         let mut voted = Voted::new(true);
-        voted.spoil(spoilt, at_a_later_time);
+        voted.spoil(spoilt, at_another_time);
         voted.fleet.migrate();
         let script = &mut voted.fleet.aged.script;
         script.order(0, Order::RaiseLevel { level: LEVEL.into() }).unwrap();
@@ -178,6 +170,86 @@ fn a_minority_is_heard_against_most_replicas() {
         voted.fleet.migrate();
         let answer = voted.fleet.aged.script.world.call(0, voted.request());
         assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
+    }
+}
+
+/// The only sound node that the spoilt ones reach has missed some terms, and so at first cannot tell what it has.
+/// One of them is then elected. Seed 2000105341 found this.
+#[test]
+fn a_new_leader_does_not_take_a_lagging_replica_for_one_that_lacks_the_entry() {
+    let (truth, spoilt, lagging, sound) = (Voted::truth(false), [3, 4], 2, [0, 1]);
+    for delay_ms in (0..1000).step_by(125) {
+        let mut voted = Voted::new(false);
+        voted.spoil(&spoilt, at_another_time);
+        let world = &mut voted.fleet.aged.script.world;
+        world.migrate();
+        world.sleep(3000);
+        world.isolate(&[lagging]);
+        world.sleep(5000 + delay_ms);
+        world.cuts.clear();
+        world.isolate(&sound);
+        world.sleep(3000);
+        voted.assert_no_other(&truth);
+        voted.fleet.aged.script.world.cuts.clear();
+        voted.assert_only(&truth, &spoilt);
+    }
+}
+
+/// The spoilt nodes have lost their checkpoints, and so cannot start their replicas.
+#[test]
+fn nor_does_a_replica_that_computes_its_checkpoint_again() {
+    let (truth, spoilt, lagging, sound) = (Voted::truth(true), [3, 4], 2, [0, 1]);
+    let mut voted = Voted::new(true);
+    voted.spoil(&spoilt, without_the_vote);
+    voted.fleet.migrate();
+    let aged = &mut voted.fleet.aged;
+    aged.script.cut_power(&[lagging]);
+    for node in [0, 1, 3, 4] {
+        aged.script.cut_power(&[node]);
+        aged.script.start(&[node]);
+        aged.script.world.sleep(5000);
+    }
+    (0..30).for_each(|_| aged.decide());
+    aged.script.world.sleep(60_000);
+    aged.script.cut_power(&ALL);
+    spoilt.into_iter().for_each(|node| aged.lose_files(node, ".checkpoint"));
+    aged.script.start(&[2, 3, 4]);
+    aged.script.world.sleep(60_000);
+    for node in spoilt {
+        assert!(aged.script.world.replica(node, 0).is_none(), "node {node} has computed it");
+    }
+    aged.script.start(&sound);
+    voted.assert_only(&truth, &spoilt);
+}
+
+/// Its followers have nothing to compare with, and share its position only once it has sent them its log.
+#[test]
+fn a_leader_with_the_only_copy_of_an_old_log_goes_on() {
+    for has_checkpoints in [false, true] {
+        let (truth, mut voted) = (Voted::truth(has_checkpoints), Voted::new(has_checkpoints));
+        ALL[1..].iter().for_each(|node| voted.fleet.aged.disk(*node).wipe());
+        voted.fleet.aged.script.world.migrate();
+        let Certificate { outcome, voted_ms, .. } = voted.insist();
+        assert_eq!((outcome, voted_ms), truth);
+    }
+}
+
+/// In the first fleet, no other node has a log. In the second one node is dead, and another is wiped.
+#[test]
+fn a_sound_checkpoint_is_computed_again_after_a_loss() {
+    let truth = Voted::truth(true);
+    for (wiped, dead) in [(&ALL[1..], &[][..]), (&[1], &[2])] {
+        let mut voted = Voted::new(true);
+        let aged = &mut voted.fleet.aged;
+        ALL.into_iter().for_each(|node| aged.lose_files(node, ".checkpoint"));
+        wiped.iter().for_each(|node| aged.disk(*node).wipe());
+        aged.script.world.migrate();
+        aged.script.cut_power(dead);
+        aged.script.world.sleep(60_000);
+        assert!(aged.script.world.replica(0, 0).is_some(), "{wiped:?}");
+        aged.script.start(dead);
+        let Certificate { outcome, voted_ms, .. } = voted.insist();
+        assert_eq!((outcome, voted_ms), truth);
     }
 }
 
@@ -216,7 +288,7 @@ fn an_entry_that_no_running_replica_contradicts_is_believed_since_it_may_be_the_
     let (_, true_times) = Voted::truth(true);
     let [foreign, sound] = [&ALL[..3], &ALL].map(|have_it| {
         let mut voted = Voted::new(true);
-        voted.spoil(have_it, at_a_later_time);
+        voted.spoil(have_it, at_another_time);
         let files = Vec::from_iter((0..3).map(|node| voted.fleet.aged.disk(node)).map(|disk| {
             let store = open_copy(&disk, "log");
             let entries =

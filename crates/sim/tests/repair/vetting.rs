@@ -11,20 +11,13 @@ use bytes::Bytes;
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Order;
 use quorate_sim::Scenario;
+use quorate_sim::foreign::in_another_term;
 use quorate_store::{Disk, Options, Store, Supply};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// More than a checkpoint lists.
 const MANY_ELECTIONS: usize = 66;
-
-/// An entry begins with a version, and with its index and term as varints.
-fn in_another_term(entry: &[u8]) -> Bytes {
-    let mut entry = entry.to_vec();
-    let index_ends = 1 + entry[1..].iter().position(|byte| *byte < 128).unwrap();
-    entry[index_ends + 1] ^= 1;
-    entry.into()
-}
 
 /// Five stopped nodes. Each has a segment that ends at `index`, and an election right after it.
 struct Fleet {

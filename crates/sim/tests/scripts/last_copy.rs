@@ -141,6 +141,8 @@ fn a_replica_that_the_shard_has_left_is_set_aside_if_the_shard_has_lost_its_log_
         assert_eq!(script.world.metrics(left).unwrap().shards, 1);
         script.world.cuts.clear();
         script.await_that("it was dropped", |it| it.world.metrics(left).unwrap().shards == 0);
+        // The files are set aside by a job of the disk, which may still be under way.
+        script.world.sleep(1000);
         assert_eq!(script.has_set_aside(left), is_lost);
     }
 }

@@ -85,7 +85,11 @@ fn a_slow_leader_hands_over_though_its_idle_peers_were_once_slower() {
 
 /// A shard of five whose `nth` replica has stored its checkpoints slowly, until `rested` decisions ago.
 fn with_backlog_of_checkpoints(seed: u64, nth: usize, rested: u32) -> Script {
-    let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };
+    with_backlog_in(Scenario::calm(5, 5, 2), seed, nth, rested)
+}
+
+fn with_backlog_in(scenario: Scenario, seed: u64, nth: usize, rested: u32) -> Script {
+    let mut scenario = Scenario { sync_ms: 50, ..scenario };
     (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
     let mut script = Script::seeded(scenario, seed);
     script.turn_to(0);
@@ -119,6 +123,15 @@ fn a_successor_that_has_checkpoints_to_store_does_not_hold_up_references() {
         let took_ms = time_to_open_a_reference(with_backlog_of_checkpoints(seed, 1, 15), true);
         assert!(took_ms < 1500, "seed {seed} took {took_ms} ms");
     }
+}
+
+/// It cannot keep what its index lacks, so another replica must lead.
+#[test]
+fn a_leader_that_has_checkpoints_to_store_and_little_memory_does_not_hold_up_references() {
+    let mut scenario = Scenario::calm(5, 5, 2);
+    scenario.tuning.state_bytes = 400 << 10;
+    let took_ms = time_to_open_a_reference(with_backlog_in(scenario, 0, 0, 0), false);
+    assert!(took_ms < 1500, "it took {took_ms} ms");
 }
 
 #[test]

@@ -69,6 +69,7 @@ fn waits_across_a_rotation(reads_before: usize) -> (u64, u64) {
             waits.insert(ticket, script.world.now() - began - ticket % CONSENT);
         }
     }
+    assert_eq!(script.world.metrics(leader).unwrap().seals, u64::from(reads_before > 0));
     let own = waits.remove(&CONSENT).unwrap();
     (waits.into_values().max().unwrap(), own)
 }

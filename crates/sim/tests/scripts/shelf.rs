@@ -131,6 +131,21 @@ fn stores_that_are_down_or_slow_hold_up_nothing_but_old_certificates() {
     assert_eq!(script.certify(0, &old), Ok(Outcome::Approved));
 }
 
+/// As in seed 1100001591. One node leads 12 shards, each makes a few packs a second, and it checks 10 in all.
+#[test]
+fn the_oldest_packs_are_mended_though_new_ones_come_faster_than_they_are_scrubbed() {
+    let mut script = Script::new(Scenario::calm(1, 1, 12));
+    script.order(0, Stores::order(0, 1000)).unwrap();
+    script.world.sleep(5000);
+    let store = script.world.stores.both[0].clone();
+    let is_first = |name: &String, _: &mut _| name.contains(&format!("/{:020}-", 1));
+    let lost = Vec::from_iter(store.objects().extract_if(.., is_first).map(|(name, _)| name));
+    assert_eq!(lost.len(), 12);
+    script.world.sleep(40_000);
+    let missing = lost.iter().filter(|it| !store.objects().contains_key(*it));
+    assert_eq!(missing.count(), 0);
+}
+
 #[test]
 fn nothing_is_dropped_while_a_store_keeps_nothing() {
     let mut script = ordered(3, None);

@@ -307,7 +307,6 @@ fn a_proposal_that_is_over_frees_its_authors_place_before_any_checkpoint() {
 
 /// No heir would do better.
 #[test]
-#[should_panic(expected = "open bug J27: ")]
 fn references_do_not_wait_if_every_replica_has_checkpoints_to_store() {
     let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };
     (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
@@ -319,7 +318,7 @@ fn references_do_not_wait_if_every_replica_has_checkpoints_to_store() {
         let began = script.world.now();
         script.ended(0, &format!("w/{number}"), quorate_protocol::Choice::Approve);
         let took_ms = script.world.now() - began;
-        assert!(took_ms < 2000, "open bug J27: a decision took {took_ms} ms");
+        assert!(took_ms < 2000, "a decision took {took_ms} ms");
         script.world.sleep(300);
     }
 }

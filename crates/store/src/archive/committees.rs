@@ -14,14 +14,14 @@ use std::ops::Range;
 pub struct Committees(pub Vec<u8>);
 
 impl Committees {
-    /// They must come in order, and may repeat.
+    /// Encodes committee numbers, which must come in order, and may repeat.
     pub fn of(committees: impl Iterator<Item = u32>) -> Self {
         let mut committees = Vec::from_iter(committees);
         committees.dedup();
         Self(encode(&Vec::from_iter(gaps(committees.into_iter()))))
     }
 
-    /// Nothing, if the header does not say.
+    /// The committees, or `None` if the header does not list them.
     fn list(&self) -> Option<impl Iterator<Item = u32> + use<>> {
         Some(sums(postcard::from_bytes::<Vec<u32>>(&self.0).ok()?.into_iter()))
     }
@@ -31,12 +31,12 @@ impl Committees {
     }
 }
 
-/// For each committee of a volume: its gap, the first run with it, and the last.
+/// For each committee of a volume: the gap from the committee number before, the first run with it, and the last.
 #[derive(Serialize, Deserialize)]
 pub struct Summary(Vec<(u32, usize, usize)>);
 
 impl Summary {
-    /// Nothing, unless every run lists its committees.
+    /// Summarises a volume's runs. Gives `None` unless every run lists its committees.
     pub fn of<'a>(runs: impl Iterator<Item = &'a Committees>) -> Option<Self> {
         let mut all = BTreeMap::new();
         for (nth, run) in runs.enumerate() {

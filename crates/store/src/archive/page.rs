@@ -14,9 +14,10 @@ use std::collections::BTreeMap;
 /// Some of one committee's archived records, in key order.
 #[derive(Debug)]
 pub struct Page {
-    /// Every record from where it began, up to its end.
+    /// Every record from the page's start up to its end.
     pub records: Vec<(Key, Vec<u8>)>,
-    /// The key at which it ends, unless there is nothing more. That is past its start, and may be no record's.
+    /// The key at which the page ends, unless there is nothing more. That key is past the start, and may be no
+    /// record's.
     pub end: Option<Key>,
 }
 

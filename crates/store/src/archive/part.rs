@@ -14,7 +14,7 @@ use std::sync::Arc;
 /// That is all that it promises. It is usually one checkpoint's, but may be those of a whole file. The
 /// records come in any order, and among them may be repeats, and records of earlier or later parts.
 pub struct Part {
-    /// It rises from each part to the next.
+    /// The index of the part's last checkpoint. It rises from each part to the next.
     pub index: u64,
     content: Content,
 }
@@ -29,7 +29,7 @@ impl Part {
         Self { index, content: Content::Queued(run) }
     }
 
-    /// Those of one volume.
+    /// The parts of one volume, oldest first.
     pub(crate) fn all_in(dir: &Dir, volume: &Volume) -> Result<Vec<Self>, Error> {
         let file = dir.open(FileName::Volume(volume.number))?;
         let (runs, is_all) = list_runs(&file, volume)?;

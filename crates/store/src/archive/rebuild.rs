@@ -16,9 +16,9 @@ pub struct Rebuild {
     pub part: (u64, u64),
     /// The old runs still to copy, the newest first, once they have been listed.
     runs: Option<Vec<PlacedRun>>,
-    /// Whether the old volume goes on past those, and cannot be followed there.
+    /// Whether the old volume goes on past `runs`, and cannot be followed there.
     has_unlisted_runs: bool,
-    /// What that part still lacks.
+    /// What the part under way still lacks.
     pub gaps: Vec<Gap>,
     supplied: Run,
 }
@@ -37,7 +37,7 @@ impl Gap {
 }
 
 impl Rebuild {
-    /// `after` is the index at which the volume before `old` ends.
+    /// Begins to rebuild `old` as the volume `number`. `after` is the index at which the volume before `old` ends.
     pub fn new(old: Volume, after: u64, number: u64) -> Self {
         Self {
             old,

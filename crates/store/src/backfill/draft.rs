@@ -69,7 +69,7 @@ impl Draft {
         }
     }
 
-    /// Once the file is whole and durable, returns the step that names it.
+    /// Adds `content` to the file. Once the file is whole and durable, returns the step that names it.
     pub fn write(&mut self, dir: &Dir, content: &Content) -> Result<Option<Step>, Error> {
         let file = match self.file.take() {
             Some(file) => file,
@@ -97,7 +97,7 @@ impl Draft {
             write_twin_without_batches(dir, self.name.number(), offset, seal)?;
         }
         Ok(Some(match step {
-            // Its last runs may repeat the group's own, which therefore go in another file.
+            // The volume's last runs may repeat the group's own, which therefore go in another file.
             Step::Volume { volume, after } if volume.has_room() => {
                 Step::Volume { volume: close_volume(dir, &volume)?, after }
             }

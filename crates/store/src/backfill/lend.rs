@@ -35,7 +35,8 @@ impl Original {
 }
 
 impl Loanable {
-    /// Fails with what to answer instead. The lender may itself lack some history.
+    /// Chooses the next piece for `lack`, or fails with what to answer instead. The lender may itself lack some
+    /// history.
     pub fn choose(group: &Group, opening: u64, lack: &Lack) -> Result<Self, Supply> {
         let mut kept = group.base.iter().chain(&group.checkpoints);
         match &lack.cursor {
@@ -60,7 +61,7 @@ impl Loanable {
                 Some(it) if lack.runs_through == 0 => {
                     return Ok(Self::Step(Step::WholeFromShelf(it)));
                 }
-                // Its runs from before the base come first.
+                // The asker gets the runs from before the base first.
                 Some(_) => {}
             }
         }
@@ -116,7 +117,7 @@ fn newest_volume(group: &Group, own_missing: u64, lack: &Lack) -> Result<Option<
     let at = older.min(group.volumes.len().saturating_sub(1));
     let after = group.volumes[..at].last().map_or(own_missing, |volume| volume.last_index);
     match group.volumes.get(at) {
-        // Its later runs come along, so they must be of the asker's own log.
+        // The volume's later runs come along, so they must be of the asker's own log.
         Some(volume) if volume.last_index > lack.same_through => Err(Supply::Later),
         Some(volume) => Ok(Some(Original::Volume { volume: volume.clone(), after })),
         None => Ok(None),

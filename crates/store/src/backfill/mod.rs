@@ -53,7 +53,7 @@ pub(crate) struct Source {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Original {
-    /// It has the runs of the checkpoints past `after`.
+    /// An archive volume, which has the runs of the checkpoints past `after`.
     Volume {
         volume: Volume,
         after: u64,
@@ -104,7 +104,7 @@ pub enum Step {
     WholeFromStart,
     /// No checkpoint after this index archived anything that is missing. The lender lacks the earlier runs too.
     NoRunsAfter(u64),
-    /// It has the whole archive, and the entries before the base are shelved.
+    /// The group has the whole archive, and the entries before the base are shelved.
     WholeFromShelf(crate::Shelved),
 }
 

@@ -24,7 +24,7 @@ pub struct BulkReader {
 }
 
 impl BulkReader {
-    /// Uses the page cache only where the file system allows nothing else.
+    /// Opens a file for direct reads. It uses the page cache only where the file system allows nothing else.
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = open_direct(path, OFlags::RDONLY)?.map_or_else(|| fs::File::open(path), Ok)?;
         Ok(Self { file, position: 0, buffer: vec![0; WINDOW_BYTES + BLOCK], window: 0..0 })
@@ -35,7 +35,7 @@ impl BulkReader {
         Ok(self.file.metadata()?.len())
     }
 
-    /// Later reads go on from where this one ends.
+    /// Fills `buffer` from `offset`. Later reads go on from where this one ends.
     pub fn read_exact_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.position = offset;
         self.read_exact(buffer)

@@ -22,7 +22,7 @@ pub trait Disk: Send + Sync {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// Opens an existing file for reading and writing.
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
-    /// The same, for one that will not be [appended](File::append) to. That may be quicker.
+    /// Like `open`, for a file that will not be [appended](File::append) to. That may be quicker.
     fn open_cached(&self, path: &str) -> io::Result<Arc<dyn File>> {
         self.open(path)
     }

@@ -29,9 +29,9 @@ pub struct SimImage {
 /// What a power loss does to changes that were not synced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unsynced {
-    /// All of it is lost.
+    /// Every unsynced change is lost.
     Drop,
-    /// All of it survives.
+    /// Every unsynced change survives.
     Keep,
     /// Each sector, file size and directory change survives or not on its own.
     Tear,

@@ -38,7 +38,7 @@ const PLACE_IN_KEY: Range<usize> = 4..4 + PLACE.end - PLACE.start;
 pub type Entry = [u8; ENTRY_BYTES];
 type Hashed = [u8; HASH_BYTES];
 
-/// The salt is the node's secret, so nobody can choose names that crowd one page.
+/// Hashes a name. The salt is the node's secret, so nobody can choose names that crowd one page.
 fn hash(name: &Name, salt: u64) -> Hashed {
     *xxh3_128_with_seed(name, salt).to_be_bytes().first_chunk().expect("a hash is longer")
 }
@@ -55,7 +55,7 @@ fn hash_in(entry: &Entry) -> &Hashed {
     entry.first_chunk().expect("an entry starts with a hash")
 }
 
-/// Its hash as a number, which compares faster than bytes.
+/// An entry's hash as a number, which compares faster than bytes.
 fn rank(entry: &Entry) -> u128 {
     u128::from_be_bytes(*entry.first_chunk().expect("an entry is longer"))
         >> (8 * (16 - HASH_BYTES))
@@ -65,12 +65,17 @@ fn stamp_in(entry: &Entry) -> u64 {
     u64::from_be_bytes(*entry[PLACE].first_chunk().expect("a place starts with a stamp"))
 }
 
-/// The entries are in order, with one for each hash.
+/// Finds the entry with this hash. The entries must be in order, with one for each hash.
 fn find_among(entries: &[Entry], hash: &Hashed) -> Option<Entry> {
     Some(entries[entries.binary_search_by_key(&hash, hash_in).ok()?])
 }
 
-/// Summed over a run, so that the order of its records does not matter.
+/// The bit that stands for the naming at this place of the list. Namings past the eighth share the last bit.
+fn bit_of(naming: usize) -> u8 {
+    1 << naming.min(7)
+}
+
+/// A hash of one record. These are summed over a run, so that the order of its records does not matter.
 fn digest(key: &Key, value: &[u8]) -> u64 {
     xxh3_64_with_seed(value, xxh3_64(key))
 }
@@ -79,9 +84,9 @@ fn digest(key: &Key, value: &[u8]) -> u64 {
 #[derive(Clone, Default)]
 pub struct Index {
     pub(crate) salt: u64,
-    /// Oldest first.
+    /// The tables, oldest first.
     pub(crate) tables: Vec<Arc<Table>>,
-    /// Those that are too few for a table yet. A restart finds them in the archive again.
+    /// The newest entries, which are too few for a table yet. A restart finds them in the archive again.
     pub(crate) fresh: Arc<Vec<Entry>>,
     pub(crate) is_damaged: Arc<AtomicBool>,
 }
@@ -91,6 +96,13 @@ pub struct Index {
 pub struct Hit(Entry);
 
 impl Index {
+    /// The part that can find names of the naming at this place of [the list](crate::IndexWish::namings).
+    /// A search for a name of a rare kind then reads few tables, or none.
+    pub fn of_naming(mut self, naming: usize) -> Self {
+        self.tables.retain(|table| table.header.unused_namings & bit_of(naming) == 0);
+        self
+    }
+
     /// Has the disk fetch what a [search](Self::find) for this name will read, and does not wait. A disk
     /// serves many such reads at once, while a search makes them one after another.
     pub fn prefetch(&self, name: &Name) {

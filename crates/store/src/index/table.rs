@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! table = page(header edition) page(entries)...
+//! note  = checksum:u64 unused_namings:u8                (amid the zeros of the first page)
 //! page  = checksum:u64 length:u16 bytes zeros          (1 KiB)
 //! ```
 //!
@@ -14,24 +15,29 @@ use crate::files::{checksum, encode, u64_at};
 use crate::unread::block_of;
 use crate::{Disk, Error, File, GroupId};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::Arc;
 
 const DRAFT: &str = ".draft";
-/// Tables of earlier releases lack it, and have only one name of each record. Those releases ignore it.
+/// Follows a table's header. Tables of earlier releases lack it, and have only one name of each record. Those releases
+/// ignore it.
 const EDITION: &[u8] = &[1];
 const PAGE_BYTES: usize = 1024;
+/// Where the note lies in the first page. Release 0.9.0 neither writes nor reads it, so no upgrade or way back makes an
+/// index again.
+const NOTE: Range<usize> = 512..521;
 const PAGE_HEADER_BYTES: usize = 10;
 const ENTRIES_PER_PAGE: usize = (PAGE_BYTES - PAGE_HEADER_BYTES) / ENTRY_BYTES;
-/// Of the 31 that fit. About one search in fifteen then reads a second page.
+/// The mean number of entries to a home page, of the 31 that fit. About one search in fifteen then reads a second page.
 const ENTRIES_PER_HOME: u64 = 25;
 /// What a merge reads or writes at once.
 const PAGES_PER_PIECE: u64 = 256;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Header {
-    /// Shared by the tables of one index.
+    /// The seed of the names' hashes, which the tables of one index share.
     pub salt: u64,
-    /// It covers the runs of the checkpoints after the first of these indexes, up to the second.
+    /// The table covers the runs of the checkpoints after `after`, up to `through`.
     pub after: u64,
     pub through: u64,
     /// The [`digest`](super::digest) of the records that were archived at `through`.
@@ -40,6 +46,9 @@ pub struct Header {
     pub entries: u64,
     homes: u64,
     pages: u64,
+    /// A bit for each naming that is known to have given none of its entries.
+    #[serde(skip)]
+    pub unused_namings: u8,
 }
 
 impl Header {
@@ -54,6 +63,11 @@ impl Header {
     fn home_of(&self, hash: &Hashed) -> u64 {
         let start = u64::from_be_bytes(*hash.first_chunk().expect("a hash is longer"));
         ((u128::from(start) * u128::from(self.homes)) >> 64) as u64
+    }
+
+    fn note_of(&self, unused_namings: u8) -> Vec<u8> {
+        let place = (self.place_of(0).0, 0);
+        [&checksum(&[unused_namings], place).to_le_bytes()[..], &[unused_namings]].concat()
     }
 
     /// Ties a page to its table, and to its place there.
@@ -92,7 +106,7 @@ fn open_page(page: &[u8], place: (u64, u64)) -> Option<&[u8]> {
 pub struct Table {
     pub header: Header,
     pub path: String,
-    /// It is of this [`EDITION`]. Any other is made again.
+    /// Whether the table is of this [`EDITION`]. Any other is made again.
     pub is_current: bool,
     file: Arc<dyn File>,
 }
@@ -106,6 +120,10 @@ impl Table {
         let header = open_page(&page, (0, 0)).and_then(|it| postcard::take_from_bytes(it).ok());
         let (header, edition) = header.ok_or_else(|| table.damaged("its header is corrupt"))?;
         (table.header, table.is_current) = (header, edition == EDITION);
+        let unused_namings = page[NOTE.end - 1];
+        if page[NOTE] == table.header.note_of(unused_namings) {
+            table.header.unused_namings = unused_namings;
+        }
         Ok(table)
     }
 
@@ -125,7 +143,7 @@ impl Table {
             .0)
     }
 
-    /// The disk's block with the home page. One search in sixty spills into the next block, and waits.
+    /// Has the disk fetch the block with the home page. One search in sixty spills into the next block, and waits.
     pub fn prefetch(&self, hash: &Hashed) {
         let home = (1 + self.header.home_of(hash)) * PAGE_BYTES as u64;
         self.file.prefetch(block_of(home), BLOCK as u64);
@@ -149,7 +167,7 @@ impl Table {
 pub struct Reader {
     table: Arc<Table>,
     next_page: u64,
-    /// The next is last.
+    /// The entries that have been read and not yet taken, with the next one last.
     ahead: Vec<Entry>,
 }
 
@@ -191,7 +209,7 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// It will be given at most `entries`.
+    /// Begins a table that will be given at most `entries`.
     pub fn new(disk: &dyn Disk, path: String, header: Header, entries: u64) -> Result<Self, Error> {
         let (draft, homes) = (draft_of(&path), entries.div_ceil(ENTRIES_PER_HOME));
         let (header, file) = (Header { homes, ..header }, disk.create(&draft)?);
@@ -199,7 +217,7 @@ impl Writer {
         Ok(Self { table, draft, page: Vec::new(), unwritten: Vec::new() })
     }
 
-    /// Entries must come in order.
+    /// Adds an entry. Entries must come in order.
     pub fn push(&mut self, entry: Entry) -> Result<(), Error> {
         let home = self.table.header.home_of(super::hash_in(&entry));
         while self.table.header.pages < home || self.page.len() == ENTRIES_PER_PAGE {
@@ -227,7 +245,7 @@ impl Writer {
         Ok(())
     }
 
-    /// So that a write of the log never queues behind much of it.
+    /// Syncs what is written so far, so that a write of the log never queues behind much of the table.
     pub fn sync(&self) -> Result<(), Error> {
         Ok(self.table.file.sync()?)
     }
@@ -236,6 +254,8 @@ impl Writer {
         self.close_page()?;
         self.write()?;
         put_page(&mut self.unwritten, &[&encode(&self.table.header), EDITION].concat(), (0, 0));
+        let header = &self.table.header;
+        self.unwritten[NOTE].copy_from_slice(&header.note_of(header.unused_namings));
         self.table.file.write_at(0, &self.unwritten)?;
         self.sync()?;
         disk.rename(&self.draft, &self.table.path)?;

@@ -1,9 +1,10 @@
 //! The disk work of an index: loading it, reading the archive into it, and writing and merging tables.
 
 use super::table::{Header, Reader, Table, Writer, draft_of, owner_of, parse_file_name};
-use super::{Entry, Naming, digest, entry, hash, hash_in, rank, stamp_in};
+use super::{Entry, Naming, bit_of, digest, entry, hash, hash_in, rank, stamp_in};
 use crate::archive::{Stamps, Volume};
 use crate::{Disk, Error, GroupId, Snapshot, unless_damaged};
+use quorate_planted::planted;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -41,13 +42,13 @@ pub enum Task {
 pub enum Outcome {
     Loaded {
         tables: Vec<Arc<Table>>,
-        /// It has removed tables of an earlier release.
+        /// Whether the load has removed tables of an earlier release.
         has_freed_room: bool,
     },
     Scanned(Scanned),
-    Flushed(Table),
+    Flushed(Arc<Table>),
     Merging(Box<Merge>),
-    Merged(Table),
+    Merged(Arc<Table>),
 }
 
 #[derive(Default)]
@@ -57,6 +58,8 @@ pub struct Scanned {
     /// The index of the last checkpoint whose records it read, and their digest.
     pub last: Option<(u64, u64)>,
     pub has_reached_end: bool,
+    /// A bit for each naming that gave an entry.
+    pub used_namings: u8,
 }
 
 impl Work {
@@ -92,9 +95,13 @@ impl Work {
                 Ok(Outcome::Loaded { tables, has_freed_room })
             }
             Task::Scan { archive, after, bytes, namings, salt, fresh } => {
-                let mut scanned = scan(&archive, after, bytes, |key, value, entries| {
-                    let names = namings.iter().filter_map(|naming| naming(key, value));
-                    entries.extend(names.map(|(name, order)| entry(hash(&name, salt), order, key)));
+                let mut scanned = scan(&archive, after, bytes, |key, value, scanned| {
+                    for (nth, naming) in namings.iter().enumerate() {
+                        if let Some((name, order)) = naming(key, value) {
+                            scanned.fresh.push(entry(hash(&name, salt), order, key));
+                            scanned.used_namings |= bit_of(nth);
+                        }
+                    }
                 })?;
                 scanned.fresh = latest_of_each(scanned.fresh, &fresh);
                 Ok(Outcome::Scanned(scanned))
@@ -106,7 +113,8 @@ impl Work {
                     entries.iter().try_for_each(|entry| writer.push(*entry))?;
                     writer.finish(disk, &dir)
                 };
-                discarding_draft(disk, &path_of(&header), write()).map(Outcome::Flushed)
+                discarding_draft(disk, &path_of(&header), write())
+                    .map(|it| Outcome::Flushed(it.into()))
             }
             Task::Merge(merge) => {
                 let path = path_of(&merge.header);
@@ -127,7 +135,7 @@ fn latest_of_each(mut new: Vec<Entry>, sorted: &[Entry]) -> Vec<Entry> {
     let order = |a: &Entry, b: &Entry| rank(a).cmp(&rank(b)).then_with(|| a.cmp(b));
     new.sort_unstable_by(order);
     new.extend(sorted);
-    // This one finds the two sorted parts, and merges them.
+    // The stable sort finds the two sorted parts, and merges them.
     new.sort_by(order);
     new.dedup_by(|later, kept| {
         let is_same = hash_in(later) == hash_in(kept);
@@ -140,9 +148,11 @@ fn latest_of_each(mut new: Vec<Entry>, sorted: &[Entry]) -> Vec<Entry> {
     new
 }
 
-/// The tables may be of another history than the archive: the store was wiped, say, or refilled after
-/// its shard lost data. A run holds the hashes of its requests and the log indexes of their votes, so
-/// no two histories that have parted archive the same one.
+/// Opens the tables that cover the archive from `floor` on, unless the last one's digest does not match it.
+///
+/// The tables may be of another history than the archive: the store was wiped, say, or refilled after its shard lost
+/// data. A run holds the hashes of its requests and the log indexes of their votes, so no two histories that have
+/// parted archive the same one.
 fn load(
     disk: &dyn Disk,
     dir: &str,
@@ -179,7 +189,7 @@ fn scan(
     archive: &Snapshot,
     after: u64,
     bytes: usize,
-    add_entries: impl Fn(&crate::Key, &[u8], &mut Vec<Entry>),
+    add_entries: impl Fn(&crate::Key, &[u8], &mut Scanned),
 ) -> Result<Scanned, Error> {
     let mut scanned = Scanned::default();
     for part in archive.copied_parts_after(after) {
@@ -189,7 +199,7 @@ fn scan(
         let (part, mut sum) = (part?, 0u64);
         part.read(|key, value| {
             sum = sum.wrapping_add(digest(key, value));
-            add_entries(key, value, &mut scanned.fresh);
+            add_entries(key, value, &mut scanned);
             scanned.bytes += key.len() + value.len();
         })?;
         scanned.last = Some((part.index, sum));
@@ -213,8 +223,13 @@ impl Merge {
     pub fn new(tables: &[Arc<Table>], volumes: Arc<Vec<Volume>>) -> Self {
         let (first, last) = (tables[0].header, tables[tables.len() - 1].header);
         let kept = tables.iter().filter(|table| !table.is_outdated(&volumes));
+        let mut header = Header::new(first.salt, first.after, last.through, last.anchor);
+        header.unused_namings = match planted!("merged-index-forgets-its-aliases") {
+            true => last.unused_namings,
+            false => kept.clone().fold(u8::MAX, |all, it| all & it.header.unused_namings),
+        };
         Self {
-            header: Header::new(first.salt, first.after, last.through, last.anchor),
+            header,
             paths: tables.iter().map(|table| table.path.clone()).collect(),
             readers: kept.clone().cloned().map(Reader::new).collect(),
             left: kept.map(|table| table.header.entries).sum(),
@@ -247,7 +262,7 @@ impl Merge {
             let Some(entry) = self.next()? else {
                 let table = writer.finish(disk, dir)?;
                 self.paths.iter().filter(|it| *it != path).try_for_each(|it| disk.remove(it))?;
-                return Ok(Outcome::Merged(table));
+                return Ok(Outcome::Merged(table.into()));
             };
             if kept.overlap(stamp_in(&entry), stamp_in(&entry)) {
                 writer.push(entry)?;

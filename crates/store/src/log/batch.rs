@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 const MAGIC: &[u8; 4] = b"QRTB";
 const HEADER_BYTES: usize = 16;
 const USUAL_CHANGE_BYTES: usize = 32;
-/// A smaller buffer is not worth a block more.
+/// The smallest buffer that is aligned with its file. A smaller one is not worth a block more.
 const LEAST_SKEWED_BYTES: usize = 8 * BLOCK;
 const SEARCH_BYTES: u64 = 1 << 20;
 
@@ -30,7 +30,7 @@ pub type Changes = Vec<(GroupId, Change)>;
 pub struct Location {
     pub offset: u64,
     pub len: u32,
-    /// Covers the group and index too, so it also catches a damaged location.
+    /// The entry's checksum. It covers the group and index too, so it also catches a damaged location.
     pub checksum: u32,
 }
 
@@ -67,8 +67,8 @@ pub struct Batch {
     pub segment: u64,
     pub offset: u64,
     buffer: Vec<u8>,
-    /// Where it starts in the buffer. That puts it at the same place within a block of memory as within
-    /// one of the file, so that the disk can take it from there without a copy.
+    /// Where the batch starts in the buffer. That puts it at the same place within a block of memory as within one of
+    /// the file, so that the disk can take it from there without a copy.
     skew: usize,
 }
 
@@ -113,7 +113,8 @@ impl Batch {
         Location::of(group, index, entry, offset)
     }
 
-    /// A closed batch that changes nothing, and whose frame lies past the block in which it begins. With its record.
+    /// A closed batch that changes nothing, and its record for the twin. Its frame lies past the block in which it
+    /// begins.
     pub fn filler(segment: u64, offset: u64) -> (Self, Record) {
         let mut filler = Self::new(segment, offset, Vec::new());
         filler.buffer.resize((BLOCK - offset as usize % BLOCK).max(HEADER_BYTES + 1), 0);
@@ -127,7 +128,7 @@ impl Batch {
         self.bytes().get(start as usize..)?.get(..location.len as usize)
     }
 
-    /// Returns its record for the twin.
+    /// Ends the batch with its changes, and returns its record for the twin.
     pub fn close(&mut self, changes: &Changes) -> Record {
         let size = self.entry_bytes() as u64;
         let header = header(self.segment, self.offset, size);
@@ -169,7 +170,7 @@ fn parse_header(bytes: &[u8], segment: u64, offset: u64) -> Option<u64> {
 /// A batch whose header and changes are sound.
 pub struct Found {
     pub changes: Changes,
-    /// The offset that follows it.
+    /// The offset that follows the batch.
     pub end: u64,
     /// The entries that fail their checksums.
     pub spoilt: Vec<Spoilt>,

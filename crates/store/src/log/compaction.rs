@@ -12,9 +12,9 @@ use std::ops::Range;
 /// What a rewrite is to free.
 #[derive(Clone, Copy)]
 pub enum Cause {
-    /// The entries of groups that have let the segment go, if those are most of it.
+    /// The entries of groups that have let the segment go, if those are most of the segment.
     Retention,
-    /// Superseded states, if those are most of it.
+    /// Superseded states, if those are most of the segment.
     OldStates,
     /// The entries of groups that are gone. The caller has weighed those.
     Desertion,

@@ -17,7 +17,8 @@ use std::sync::Arc;
 const LOCATIONS_PER_STEP: u64 = 256;
 /// Entries this close together are read at once, since the bytes between cost less than a seek.
 const MAX_GAP_BYTES: u64 = 16 << 10;
-/// A write of the log may queue behind this many: 3 ms, on a disk that does 3,000 a second.
+/// How many reads are asked for at once. A write of the log may queue behind them: 3 ms, on a disk that does 3,000 a
+/// second.
 const READS_AT_ONCE: usize = 8;
 
 /// Gives an entry that has not reached its segment yet.
@@ -29,11 +30,11 @@ pub type Withheld = Arc<BTreeSet<(u64, GroupId)>>;
 /// Entries of one group that may have been copied from another log. They read as damaged.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Doubts {
-    /// Their indexes.
+    /// The indexes of the doubted entries.
     pub entries: Vec<Range<u64>>,
-    /// This disk alone shows that it has foreign entries, so they are not even lent for a comparison.
+    /// Whether this disk alone shows that it has foreign entries. They are then not even lent for a comparison.
     pub is_proved: bool,
-    /// No other store has the true ones, so nothing is gained by waiting for those.
+    /// Whether no other store has the true entries, so that nothing is gained by waiting for those.
     pub is_lost: bool,
 }
 
@@ -131,7 +132,8 @@ impl Entries {
         Ok(())
     }
 
-    /// A group's entries lie among those of others. Asking for several at once lets the disk overlap them.
+    /// Reads entries from a file. They lie among other groups', and asking for several at once lets the disk overlap
+    /// them.
     fn read_written(
         &self,
         entries: &mut Vec<Bytes>,

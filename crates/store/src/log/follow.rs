@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 /// A segment, as far as its batches can be followed.
 pub struct Followed {
-    /// What its successor would begin with.
+    /// The catalog that the next segment would begin with.
     pub next: Catalog,
     /// Whether nothing follows its last batch. Damage seldom ends a segment exactly there.
     pub ends_cleanly: bool,

@@ -19,13 +19,13 @@ use std::sync::Arc;
 /// How far the check of one segment has come. [`Error::Damaged`] means that it must be rewritten.
 pub struct Walk {
     name: FileName,
-    /// Its handle and where the durable batches end, if the segment has no seal yet.
+    /// The segment's handle and where its durable batches end, if it has no seal yet.
     tail: Option<(Arc<dyn File>, u64)>,
     twin: Twin,
     /// What the twin should hold of the part that has been checked.
     records: Records,
     stage: Stage,
-    /// The bytes of each group's entries in that part.
+    /// The bytes of each group's entries in the part that has been checked.
     pub shares: BTreeMap<GroupId, u64>,
 }
 
@@ -38,14 +38,14 @@ enum Stage {
     /// A rewritten segment has only entries and a seal.
     Entries {
         has_labels: bool,
-        /// The last in the file comes first, so that the file is read once from end to end.
+        /// The entries still to check, in reverse order, so that popping them reads the file once from end to end.
         left: Vec<Spoilt>,
         spoilt: Vec<Spoilt>,
     },
 }
 
 impl Walk {
-    /// The `tail` is read and corrected through the handle that appends to it.
+    /// Checks the segment's head. The `tail` is read and corrected through the handle that appends to it.
     pub fn start(
         dir: &Dir,
         name: FileName,
@@ -174,13 +174,14 @@ impl Walk {
     }
 }
 
-/// By its name even if it is the tail, so that a file which has been deleted is noticed.
+/// Opens the segment by its name even if it is the tail, so that a file which has been deleted is noticed.
 fn open(dir: &Dir, name: FileName, tail: &Option<(Arc<dyn File>, u64)>) -> Result<OpenFile, Error> {
     let named = dir.open_unchecked(name)?;
     Ok(OpenFile { file: tail.as_ref().map_or(named.file, |(file, _)| file.clone()), ..named })
 }
 
-/// A twin that does not match its segment is of no use, and is written anew.
+/// Puts back from the twin what the segment lacks before `until`. A twin that does not match its segment is of no use,
+/// and is written anew.
 fn restore(twin: &mut Twin, file: &OpenFile, until: u64, tally: &mut Tally) -> Result<(), Error> {
     if let Restored::Records(count) = unless_full(&file.dir, file.name, twin.restore(file, until))?
     {
@@ -201,7 +202,7 @@ fn read_seal(file: &OpenFile, offset: u64) -> Result<Record, Error> {
     Ok(Record::Seal { offset, bytes: file.read(offset, file.file.size()? - offset)?.into() })
 }
 
-/// The last in the file comes first.
+/// Every entry that the seal lists, with the last in the file first.
 fn entries_in(sealed: &Sealed) -> Result<Vec<Spoilt>, Error> {
     let mut all = Vec::new();
     for (group, indexes) in sealed.ranges().filter(|(_, indexes)| !indexes.is_empty()) {
@@ -280,7 +281,7 @@ fn is_of_another_log(file: &OpenFile, end: &Catalog) -> Result<bool, Error> {
     Ok(next.ranges().all(|(id, indexes)| end_of(id) == Some(indexes.end)))
 }
 
-/// The numbers are consecutive, but for the leap of a store that has inherited its files.
+/// The segment after this one. Numbers are consecutive, but for the leap of a store that has inherited its files.
 fn successor(dir: &Dir, segment: u64) -> Result<FileName, Error> {
     let later = dir.list()?.into_iter().filter_map(|name| match name {
         FileName::Segment(number) if number > segment => Some(number),

@@ -37,14 +37,14 @@ impl Labelled {
         Self { segment, start, bytes: Vec::new() }
     }
 
-    /// With no `entry`, it adds a hole.
+    /// Adds an entry with its label. With no `entry`, it adds a hole.
     pub fn push(&mut self, group: GroupId, index: u64, entry: Option<&[u8]>) -> Location {
         let sound = entry.map(|entry| Location::of(group, index, entry, 0));
         let location = sound.unwrap_or(Location::of_hole(group, index, 0));
         self.push_as_it_is(Spoilt { group, index, location }, entry.unwrap_or_default())
     }
 
-    /// It keeps the checksum that `bytes` should have.
+    /// Adds the bytes of an entry that may be spoilt, under the checksum that they should have.
     pub fn push_as_it_is(&mut self, was: Spoilt, bytes: &[u8]) -> Location {
         let offset = self.start + self.bytes.len() as u64 + LABEL_BYTES;
         let location = Location { offset, ..was.location };

@@ -46,7 +46,7 @@ use std::sync::Arc;
 use twin::Records;
 use write::{Rollover, encode_first_head, encode_head, reservation};
 
-/// Earlier releases counted their segments from zero, and never came this far.
+/// The least number of a segment that a store has drawn. Earlier releases counted from zero, and never came this far.
 pub const FIRST_OWN_SEGMENT: u64 = 1 << 20;
 /// Stores draw their numbers from far more than this, so their segments lie further apart.
 const NEARBY_SEGMENTS: u64 = 1 << 16;
@@ -155,7 +155,7 @@ impl Log {
         (self.must_write, self.must_roll_over) = (true, true);
     }
 
-    /// The same, unless the batch that is being written ends one already.
+    /// Like `roll_over`, unless the batch that is being written ends a segment already.
     pub fn roll_over_unless_under_way(&mut self) {
         if self.writing.as_ref().is_none_or(|write| write.rollover.is_none()) {
             self.roll_over();

@@ -5,7 +5,7 @@ use crate::{Error, GroupId};
 use std::ops::Range;
 
 impl Log {
-    /// Includes every entry of the group that is read from this segment. It reads nothing.
+    /// A range that includes every entry of the group that is read from this segment. Finding it reads nothing.
     pub fn kept_in(&self, segment: u64, id: GroupId) -> Range<u64> {
         let Some(group) = self.catalog.groups.get(&id) else { return 0..0 };
         if let Some(copied) = group.copied_into(segment) {
@@ -25,7 +25,7 @@ impl Log {
         group.spans[at].first_index.max(first)..end
     }
 
-    /// Those of them that a sealed segment says it holds.
+    /// The group's kept entries that a sealed segment says it holds.
     pub fn held_in(&self, segment: u64, id: GroupId) -> Result<Range<u64>, Error> {
         let kept = self.kept_in(segment, id);
         if kept.is_empty() {
@@ -35,7 +35,7 @@ impl Log {
         Ok(held.start.max(kept.start)..held.end.min(kept.end))
     }
 
-    /// Reads one of those, even if it is withheld.
+    /// Reads one entry from a sealed segment, even if it is withheld.
     pub fn entry_in(&self, segment: u64, id: GroupId, index: u64) -> Result<Vec<u8>, Error> {
         self.sealed.get(segment)?.entry(id, index)
     }

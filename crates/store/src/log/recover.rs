@@ -33,7 +33,7 @@ pub struct Tail {
     pub appends: usize,
     /// The last good batch. With none, this is empty and lies at the end of the head.
     pub last_batch: Range<u64>,
-    /// Whether that batch changes nothing, so that every change has a later batch behind it.
+    /// Whether the last batch changes nothing, so that every change has a later batch behind it.
     pub is_capped: bool,
     /// What the twin should hold, and how much it was found to hold.
     pub records: Records,
@@ -249,7 +249,7 @@ impl Tail {
         self.twin_size > self.records.end()
     }
 
-    /// Whether it reaches the end of that batch's record.
+    /// Whether the twin reaches the end of the last good batch's record.
     fn is_in_twin(&self) -> bool {
         self.twin_size >= self.records.end()
     }

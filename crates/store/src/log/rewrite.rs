@@ -34,9 +34,9 @@ pub struct Rewrite {
     /// How much of the new file is written.
     size: u64,
     pub parts: BTreeMap<GroupId, Part>,
-    /// The old file's only faults are spoilt entries, and none has been supplied.
+    /// Whether the old file's only faults are spoilt entries, and none has been supplied.
     is_pointless: bool,
-    /// The old file may have bytes of an entry that the new one does without.
+    /// Whether the old file is kept aside, since it may have bytes of an entry that the new one does without.
     keeps_old_file: bool,
     has_looked_for_salvage: bool,
 }
@@ -57,7 +57,7 @@ pub struct Part {
 /// A [run](runs) of one group's entries in an old file that has no seal.
 struct Salvage {
     extent: Extent,
-    /// Once the caller has judged them: the index before which they are of its log.
+    /// The index before which the run's entries are of the caller's log, once the caller has judged them.
     proven_until: Option<u64>,
 }
 
@@ -73,10 +73,10 @@ impl Salvage {
 
 /// How far a spoilt entry has come.
 enum Mend {
-    /// With its place in the old file.
+    /// No supply has come. This is the entry's place in the old file.
     Wanted(Location),
     Supplied(Bytes),
-    /// With its place in the new one.
+    /// The supply has been written, at this place in the new file.
     Written(Location),
 }
 
@@ -206,7 +206,7 @@ impl Rewrite {
         }
     }
 
-    /// The same for a file in which only these entries are wrong.
+    /// Makes this a rewrite of a file in which only these entries are wrong.
     pub fn mending(mut self, spoilt: Vec<Spoilt>) -> Self {
         for Spoilt { group, index, location } in spoilt {
             // A neighbour that was rewritten while this one's seal could not be read may have taken it over.

@@ -35,7 +35,8 @@ pub fn check_for_one_log(
     Ok(())
 }
 
-/// Stores that draw their numbers may draw them close together, so there any gap counts.
+/// Whether two segment numbers are too far apart to be neighbours in one log. Stores that draw their numbers may draw
+/// them close together, so there any gap counts.
 fn is_far(last: u64, next: u64) -> bool {
     next - last > if last < FIRST_OWN_SEGMENT { NEARBY_SEGMENTS } else { 1 }
 }
@@ -57,16 +58,16 @@ fn ends_another_log(
     let is_named_by_newest =
         || Ok::<_, Error>(head(newest)?.is_some_and(|it| it.catalog.needs_segment(last)));
     let Some(SegmentHead { catalog, .. }) = head(next)? else {
-        // One that was rewritten has no head.
+        // A segment that was rewritten has no head.
         return Ok(is_far && !is_named_by_newest()?);
     };
     let is_named = catalog.needs_segment(last) || catalog.is_outline && is_named_by_newest()?;
     let lacks_files = |it: Followed| it.next.files().any(|name| !names.contains(&name));
     Ok(match unless_damaged(follow(dir, last))? {
-        // A crash came before its seal.
+        // A crash came before the seal of `last`.
         Some(found) if found.next.is_same_as(&catalog) => false,
         _ if is_far && !is_named => true,
-        // If it was only cut short, the newest segment finds its other files here.
+        // If `last` was only cut short, the newest segment finds its other files here.
         Some(found) if found.ends_cleanly => {
             unless_damaged(follow(dir, newest))?.is_some_and(lacks_files)
         }

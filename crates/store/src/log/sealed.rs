@@ -44,7 +44,7 @@ pub fn encode_seal(segment: u64, start: u64, extents: &Extents, mark: Option<u64
     seal
 }
 
-/// The mark that such a segment has by itself.
+/// The mark that a segment with these extents has once it is sealed, unless it is given another.
 pub fn mark_once_sealed(start: u64, extents: &Extents) -> u64 {
     marks::of_frame(&lay_out(start, extents).1)
 }

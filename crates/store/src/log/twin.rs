@@ -50,7 +50,7 @@ pub enum Record {
 }
 
 impl Record {
-    /// A checksum says who wrote it, and not that it is right.
+    /// Whether a segment could have this record. A checksum says who wrote it, and not that it is right.
     fn is_possible(&self) -> bool {
         match self {
             Self::Head(bytes) => bytes.len() >= HEAD_PAYLOAD,
@@ -97,7 +97,7 @@ impl Record {
         Ok(match self {
             Self::Head(head) => unless_damaged(file.frame(PREAMBLE_BYTES))?
                 .is_some_and(|(found, _)| found != head[HEAD_PAYLOAD..]),
-            // It was laid over whatever a crash had left there.
+            // A filler was laid over whatever a crash had left there.
             Self::Batch { entry_bytes, changes, .. } if batch::is_filler(*entry_bytes, changes) => {
                 false
             }
@@ -117,9 +117,9 @@ pub struct Records {
     segment: u64,
     start: u64,
     bytes: Vec<u8>,
-    /// Where the last one begins in `bytes`.
+    /// Where the last record begins in `bytes`.
     last: usize,
-    /// What the twin holds before them in their first block.
+    /// What the twin holds before these records, in their first block.
     before: Vec<u8>,
 }
 
@@ -129,12 +129,12 @@ impl Records {
         none.and(&Record::Head(head.into()))
     }
 
-    /// None yet. They will follow these.
+    /// An empty list, for the records that will follow these.
     pub fn next(&self) -> Self {
         self.from(self.bytes.len())
     }
 
-    /// Those from this place in `bytes` on.
+    /// The records from this place in `bytes` on.
     fn from(&self, at: usize) -> Self {
         let start = self.start + at as u64;
         let before = self.between(block_of(start), start);
@@ -166,12 +166,12 @@ impl Records {
         self.start + self.bytes.len() as u64
     }
 
-    /// Durably writes them, and leaves the rest of the twin as it is.
+    /// Durably writes these records, and leaves the rest of the twin as it is.
     pub fn write(&self, dir: &Dir) -> io::Result<()> {
         let file = self.open(dir)?;
         let writing = locked(&dir.writing_twin);
         match file.write_at(self.start, &self.bytes) {
-            // Its last block cannot be read. All of that is at hand, and a block past the end needs no read.
+            // The twin's last block cannot be read. All its bytes are at hand, and a block past the end needs no read.
             Err(error) if is_unreadable(&error) && file.size()? <= self.end() => {
                 let first = block_of(self.start);
                 file.truncate(block_of(file.size()?).max(first))?;
@@ -183,7 +183,7 @@ impl Records {
         if planted!("twin-is-not-synced") { Ok(()) } else { file.sync() }
     }
 
-    /// The same, and ends the twin with them.
+    /// Durably writes these records, and ends the twin with them.
     pub fn write_as_last(&self, dir: &Dir) -> io::Result<()> {
         let file = self.open(dir)?;
         if file.size()? > self.end() {
@@ -199,8 +199,8 @@ impl Records {
         self.write(dir)
     }
 
-    /// The same, for the open segment. If there is no room to spare it writes only the last, which is
-    /// enough to show that no batch is torn. What is missing before it is a hole, and takes no room.
+    /// Like `write_as_last`, for the open segment. If there is no room to spare it writes only the last record, which
+    /// is enough to show that no batch is torn. What is missing before that is a hole, and takes no room.
     pub fn settle(&self, dir: &Dir) -> io::Result<()> {
         if self.can_be_spared(dir)? {
             return self.write_as_last(dir);
@@ -274,7 +274,7 @@ pub fn remove_twins(disk: &dyn Disk, dir: &str) -> io::Result<()> {
     if names.is_empty() { Ok(()) } else { disk.sync_dir(dir) }
 }
 
-/// For a write of records on which no acknowledgement waits. The scrubber will try again.
+/// Ignores a full or read-only disk, for records on which no acknowledgement waits. The scrubber will try again.
 pub fn if_there_is_room(written: io::Result<()>) -> io::Result<()> {
     use ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
     match written {
@@ -361,9 +361,9 @@ impl Twin {
         Ok(Restored::Records(count))
     }
 
-    /// Makes it begin with `wanted`, and end there too if the segment `is_sealed`. Says whether it was
-    /// damaged. To be short is no damage: a store that was upgraded or restored begins without twins.
-    /// One that is short or has holes is left as it is, until the disk can spare the room.
+    /// Makes the twin begin with `wanted`, and end there too if the segment `is_sealed`. Says whether it was damaged.
+    /// To be short is no damage: a store that was upgraded or restored begins without twins. A twin that is short or
+    /// has holes is left as it is, until the disk can spare the room.
     pub fn mend(&self, dir: &Dir, wanted: &Records, is_sealed: bool) -> Result<bool, Error> {
         let found = match is_sealed {
             true => &self.bytes,

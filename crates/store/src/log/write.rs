@@ -51,7 +51,7 @@ pub struct Write {
     /// Where to keep the store as it is before the batch.
     pub aside: Option<String>,
     pub batch: Batch,
-    /// What the twin gets of it.
+    /// The batch's record for the twin.
     pub record: Records,
     pub is_cached: bool,
     /// Space to set aside for later batches.
@@ -67,7 +67,7 @@ pub struct Rollover {
 }
 
 impl Write {
-    /// Returns the file of the tail segment.
+    /// Makes the batch durable, and returns the file of the tail segment.
     pub fn run(&self, dir: &Dir) -> io::Result<Arc<dyn File>> {
         let (&Batch { segment, offset, .. }, bytes) = (&self.batch, self.batch.bytes());
         let tail = match &self.tail {

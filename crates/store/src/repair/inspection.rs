@@ -27,9 +27,9 @@ enum Progress {
 /// What is still wrong with a file.
 pub enum Finding {
     Nothing,
-    /// These entries, and nothing else.
+    /// These entries are spoilt, and nothing else is.
     Entries(Vec<Spoilt>),
-    /// The same in a segment without batches. Nothing vouches for their places, so it is rewritten.
+    /// These entries are spoilt, in a segment without batches. Nothing vouches for their places, so it is rewritten.
     Rewritten(Vec<Spoilt>),
     /// The frame at this offset, and perhaps later ones.
     Frame(u64),
@@ -50,7 +50,7 @@ impl Inspection {
         }
     }
 
-    /// Returns a finding once it has reached the end.
+    /// Checks a little more, and returns a finding once it has reached the end.
     pub fn step(&mut self, dir: &Dir, tally: &mut Tally) -> Result<Option<Finding>, Error> {
         let found = unless_damaged(self.check_more(dir, tally))?;
         Ok(found.unwrap_or(Some(match self.progress {
@@ -76,7 +76,7 @@ impl Inspection {
         }
     }
 
-    /// Takes every step.
+    /// Checks all the rest of the file at once.
     pub fn finish(mut self, dir: &Dir) -> Result<Finding, Error> {
         loop {
             if let Some(finding) = self.step(dir, &mut Tally::default())? {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 pub enum Repair {
     /// Entries to overwrite where they lie, by group and index, each with its good bytes once they have come.
     Entries(Vec<(Spoilt, Option<Bytes>)>),
-    /// `after` is the batch that must be durable before the old file goes.
+    /// A segment to rewrite. `after` is the batch that must be durable before the old file goes.
     Segment {
         rewrite: Rewrite,
         after: u64,
@@ -42,7 +42,7 @@ enum Stage {
         checksum: Option<u64>,
         good: Option<Bytes>,
     },
-    /// Otherwise all of one edition is copied.
+    /// No supply can go in place, so all of one edition is copied. An edition is one release's encoding of the state.
     Copying {
         edition: (u64, u64),
         state: Vec<u8>,
@@ -123,7 +123,7 @@ impl CheckpointRepair {
             Stage::Chunk { chunk, good: Some(bytes), .. } => {
                 let written = checkpoint::overwrite_chunk(dir, self.file.number, *chunk, bytes);
                 let written = unless_damaged(written)?;
-                // It shares a block that cannot be read with its neighbour, so the file is replaced.
+                // The chunk shares a block that cannot be read with its neighbour, so the file is replaced.
                 if written.is_none() {
                     self.stage = Stage::Chunk { chunk: *chunk, checksum: None, good: None };
                 }
@@ -141,7 +141,8 @@ impl CheckpointRepair {
     }
 }
 
-/// A few are wanted one by one, so that each can be found to have no good copy. A lost segment's are not.
+/// The wants for the entries that have not come. While they are few each is wanted by itself, so that it can be found
+/// to have no good copy. The many of a lost segment are wanted in ranges.
 fn wants_of(entries: &[(Spoilt, Option<Bytes>)]) -> Vec<(GroupId, Want)> {
     let waiting = Vec::from_iter(entries.iter().filter(|it| it.1.is_none()).map(|it| &it.0));
     let are_many = waiting.len() as u64 > ENTRIES_PER_WANT;
@@ -244,7 +245,7 @@ impl Repair {
         }
     }
 
-    /// Whether [`Repair::step`] would get anywhere, now that `durable` batches are.
+    /// Whether [`Repair::step`] would get anywhere, now that this many batches are `durable`.
     pub fn has_work(&self, durable: u64) -> bool {
         match self {
             Self::Entries(entries) => entries.iter().any(|(_, good)| good.is_some()),

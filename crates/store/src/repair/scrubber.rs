@@ -12,7 +12,7 @@ const CATCH_UP_MS: u64 = 100;
 /// How hard the scrubber works.
 #[derive(Clone, Copy, Debug)]
 pub struct Scrub {
-    /// The most that it reads.
+    /// The most that the scrubber reads in a second.
     pub bytes_per_s: u64,
     /// Passes start at least this far apart.
     pub every_ms: u64,
@@ -69,7 +69,7 @@ impl Scrubber {
         self.next_job_ms = self.next_job_ms.max(now_ms.saturating_sub(CATCH_UP_MS)) + cost_ms;
     }
 
-    /// An estimate, from the sizes of the files so far.
+    /// The bytes of the present pass, as estimated from the sizes of the files so far.
     pub fn bytes_in_pass(&self) -> u64 {
         (self.bytes / (self.files + 1)).saturating_mul(self.files_in_pass)
     }

@@ -37,7 +37,7 @@ pub enum Want {
 /// Describes archived records by more than enough to include them all.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lost {
-    /// They were archived by the checkpoints at `after + 1..=through`.
+    /// The records were archived by the checkpoints at `after + 1..=through`.
     pub after: u64,
     /// The last of those checkpoints.
     pub through: u64,
@@ -52,9 +52,9 @@ pub struct Lost {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Supply {
-    /// At least one, from the first that was wanted.
+    /// At least one entry, from the first that was wanted on.
     Entries(Vec<Bytes>),
-    /// `edition` tells apart the encodings that different releases give one state.
+    /// One chunk of a checkpoint. `edition` tells apart the encodings that different releases give one state.
     Chunk { edition: u64, size: u64, bytes: Bytes },
     /// A whole checkpoint that the caller has computed again.
     State(Bytes),
@@ -66,20 +66,21 @@ pub enum Supply {
     Later,
     /// The store has no such thing.
     Absent,
-    /// Its own copy is damaged too.
+    /// The lender's copy is damaged too.
     Damaged,
-    /// Its log has, or may have, no place for that entry. See [`Loan::of_final_entries`].
+    /// The lender's log has, or may have, no place for that entry. See [`Loan::of_final_entries`].
     Superseded(Finality),
 }
 
 /// Why a lender takes its entries for final.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Finality {
-    /// It knows that its disk is no old copy.
+    /// The lender knows that its disk is no old copy.
     Sure,
-    /// Its disk, which may be an old copy, has recorded their commit in this term.
+    /// The lender's disk, which may be an old copy, has recorded their commit in this term.
     RecordedIn(u64),
-    /// That record is of an entry before the wanted one, so no entry of an earlier term can follow it.
+    /// The lender has recorded, in this term, the commit of an entry before the wanted one. So no entry of an earlier
+    /// term can follow that.
     RecordedEarlierIn(u64),
 }
 
@@ -187,7 +188,8 @@ pub(crate) enum Source {
 }
 
 impl Loan {
-    /// For a caller that knows that the wanted entries will never be replaced here.
+    /// Lets the loan answer that an entry is superseded. The caller must know that the wanted entries will never be
+    /// replaced here.
     pub fn of_final_entries(mut self, why: Finality) -> Self {
         if let Source::Entries { finality, .. } = &mut self.1 {
             *finality = Some(why);
@@ -195,7 +197,7 @@ impl Loan {
         self
     }
 
-    /// Blocks on the disk. Damage is reported to the lender's store too.
+    /// Reads the answer, blocking on the disk. Damage is reported to the lender's store too.
     pub fn run(self) -> Supply {
         let Self(snapshot, source) = self;
         let supply = match source {

@@ -11,7 +11,7 @@ use crate::{Error, GroupId, Want, unless_damaged};
 #[derive(Default)]
 pub(super) struct Backfill {
     draft: Option<Draft>,
-    /// It waits for the background lane.
+    /// A piece that has come, and waits for the background lane.
     supplied: Option<Content>,
     /// The oldest entry that a lender had.
     first_index: Option<u64>,
@@ -137,7 +137,7 @@ impl Store {
         match (result, self.backfills.get_mut(&id)) {
             (Ok(None), Some(backfill)) => backfill.draft = Some(draft),
             (Ok(Some(step)), Some(_)) => self.take_step(id, step),
-            // It did not fit, or its group was dropped or trimmed meanwhile.
+            // The file did not fit, or its group was dropped or trimmed meanwhile.
             (result, _) => {
                 self.garbage.discard([draft.name]);
                 unless_damaged(result)?;
@@ -146,7 +146,7 @@ impl Store {
         Ok(())
     }
 
-    /// A step that does not fit comes from a faulty peer, and is asked for again.
+    /// Stages a step of the copy. One that does not fit comes from a faulty peer, and is asked for again.
     fn take_step(&mut self, id: GroupId, step: Step) {
         if self.group(id).is_some_and(|group| group.admits(&step)) {
             let first_index = self.backfills.get(&id).and_then(|it| it.first_index);

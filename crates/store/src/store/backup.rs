@@ -40,7 +40,7 @@ struct Unlisted {
 }
 
 impl FileSet {
-    /// The paths of the rest. One that is missing is not needed yet, or awaits repair.
+    /// The paths of all files but the open segment. One that is missing is not needed yet, or awaits repair.
     ///
     /// The first call takes time for each file, and the store deletes none at all until then. So make it
     /// soon, and on another thread than the store's.
@@ -99,7 +99,7 @@ pub struct CopyCheck {
 /// An entry of a copy that does not have its checksum.
 #[derive(Clone)]
 pub struct SpoiltEntry {
-    /// Of its segment.
+    /// The path of the entry's segment.
     pub path: String,
     segment: u64,
     entry: Spoilt,
@@ -201,17 +201,17 @@ impl CopyCheck {
 }
 
 impl SpoiltEntry {
-    /// Whose log it is in.
+    /// The group whose log holds the entry.
     pub fn group(&self) -> GroupId {
         self.entry.group
     }
 
-    /// Its place in that log.
+    /// The entry's place in its group's log.
     pub fn index(&self) -> u64 {
         self.entry.index
     }
 
-    /// Its place in the segment.
+    /// The entry's place in its segment.
     pub fn offset(&self) -> u64 {
         self.entry.location.offset
     }
@@ -234,7 +234,7 @@ fn is_refusal(error: &Error) -> bool {
     matches!(error, Error::Io(why) if why.kind() == ErrorKind::ReadOnlyFilesystem)
 }
 
-/// A store writes only to correct what is damaged.
+/// The error for any write to a copy. A store writes there only to correct what is damaged.
 fn refusal<T>() -> io::Result<T> {
     Err(io::Error::new(ErrorKind::ReadOnlyFilesystem, "a file is damaged"))
 }
@@ -297,8 +297,11 @@ impl File for ReadOnlyFile {
         }
     }
 
-    /// Opening a store writes its last batch again, unchanged.
+    /// Opening a store writes its last batch again, unchanged. It does without a twin that it cannot complete.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if offset + bytes.len() as u64 > self.size()? {
+            return refusal();
+        }
         let mut present = vec![0; bytes.len()];
         self.read_at(offset, &mut present)?;
         if present == bytes { Ok(()) } else { refusal() }
@@ -319,4 +322,25 @@ impl File for ReadOnlyFile {
     fn sync(&self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// A node can be killed between the write of a batch and that of its record in the twin.
+#[test]
+fn a_store_whose_twin_lacks_the_last_batch_opens_for_reading() {
+    let root = tempfile::tempdir().unwrap();
+    let disk = Arc::new(crate::RealDisk::open(root.path()).unwrap());
+    let mut store = Store::open(disk.clone(), "log", Options::default()).unwrap().0;
+    let mut append = |index| {
+        store.append(1, index, b"entry");
+        store.flush().unwrap();
+    };
+    append(1);
+    let place = |name| (format!("log/{name}"), root.path().join("log").join(name));
+    let places = BTreeMap::from_iter(disk.list("log").unwrap().into_iter().map(place));
+    let twin = places.iter().find(|(path, _)| path.ends_with(".twin")).unwrap().1;
+    let before = fs::read(twin).unwrap();
+    append(2);
+    fs::write(twin, before).unwrap();
+    let disk = Arc::new(ReadOnlyDisk::new(places, Arc::default()));
+    assert_eq!(Store::open(disk, "log", Options::default()).unwrap().0.last_index(1), 2);
 }

@@ -39,7 +39,7 @@ const CANDIDATES_PER_CALL: usize = 64;
 #[derive(Default)]
 pub(super) struct Compactions {
     held_back: BTreeSet<GroupId>,
-    /// Segments that may be left to those groups alone.
+    /// Segments that only the groups which are held back may still need.
     candidates: BTreeSet<u64>,
     /// Segments in which groups that are gone take much room, each with the bytes of the others.
     deserted: BTreeMap<u64, u64>,
@@ -95,7 +95,7 @@ impl Store {
         }
     }
 
-    /// One that cannot be rewritten now is reported again in the next pass.
+    /// The rewrite of the oldest deserted segment. One that cannot be rewritten now is reported again in the next pass.
     fn next_deserted(&mut self, tail: u64) -> Option<Compaction> {
         let (&segment, &kept_bytes) = self.compactions.deserted.first_key_value()?;
         let is_possible =
@@ -108,7 +108,7 @@ impl Store {
         is_possible.then(|| Compaction::new(segment, self.kept_by_each(segment), Cause::Desertion))
     }
 
-    /// As with a deserted one, the next pass reports it again if it cannot be rewritten now.
+    /// The rewrite of the oldest segment without labels. The next pass reports it again if it cannot be rewritten now.
     fn next_unlabelled(&mut self) -> Option<Compaction> {
         let tail = self.log.tail()?.0.number();
         let segment = self.compactions.unlabelled.pop_first()?;
@@ -220,7 +220,7 @@ impl Store {
         Ok(())
     }
 
-    /// A repair of the same segment would use the same draft.
+    /// Ends any compaction of this segment, since its repair would use the same draft.
     pub(super) fn call_off_compaction_of(&mut self, name: FileName) {
         let is_it = |(it, _): &mut (Compaction, _)| FileName::Segment(it.segment) == name;
         if let Some((compaction, _)) = self.compactions.under_way.take_if(is_it) {
@@ -233,7 +233,7 @@ impl Store {
     }
 }
 
-/// Recovery may step back into the segment before the tail.
+/// Whether this is the tail, or the segment before it, into which recovery may step back.
 fn is_recent(segment: u64, tail: u64) -> bool {
     segment + 1 >= tail
 }

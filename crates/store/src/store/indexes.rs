@@ -20,7 +20,7 @@ const REST_MS: u64 = 50;
 /// How a caller wants a group's archive indexed.
 #[derive(Clone, Copy)]
 pub struct IndexWish {
-    /// Each finds one name in a record.
+    /// The functions that name a record. Each finds at most one name in it.
     pub namings: &'static [Naming],
     /// No checkpoint up to this index has archived a record with a name.
     pub after: u64,
@@ -33,11 +33,11 @@ pub struct IndexWish {
 /// What the disk can spare for indexes now.
 #[derive(Clone, Copy)]
 pub struct Leeway {
-    /// By a monotonic clock.
+    /// The time, by a monotonic clock.
     pub now_ms: u64,
-    /// It has room for new tables.
+    /// Whether the disk has room for new tables.
     pub may_write: bool,
-    /// It has time for a step of a merge.
+    /// Whether the disk has time for a step of a merge.
     pub may_merge: bool,
 }
 
@@ -47,7 +47,7 @@ pub(super) struct Indexes {
     /// Groups whose files are to be removed.
     dropped: BTreeSet<GroupId>,
     out: Option<Out>,
-    /// Groups take turns.
+    /// The group that had the last job, so that groups take turns.
     last_served: GroupId,
     loads: u64,
 }
@@ -75,14 +75,15 @@ struct Loaded {
     /// Describes the table that the fresh entries will make.
     next: Header,
     fresh_bytes: usize,
-    /// The batch that makes their runs durable. A table that was ahead of the archive would not load.
+    /// The batch that makes the fresh entries' runs durable. A table that was ahead of the archive would not load.
     durable_at: Option<u64>,
-    /// It has every record of the checkpoints up to here.
+    /// The index has every record of the checkpoints up to here.
     complete_through: Option<u64>,
     is_far_behind: bool,
-    /// It takes the place of an earlier release's tables, so a low disk has room until it is complete.
+    /// Whether the index takes the place of an earlier release's tables, so that a low disk has room until it is
+    /// complete.
     has_freed_room: bool,
-    /// The newest last. A large one must not keep small tables from being merged meanwhile.
+    /// The merges under way, the newest last. A large one must not keep small tables from being merged meanwhile.
     merges: Vec<Merge>,
     is_planned: bool,
 }
@@ -131,7 +132,7 @@ impl Store {
         self.floor(group).and(self.indexes.sound(group)?.complete_through)
     }
 
-    /// It has everything up to [`Store::indexed_through`].
+    /// The group's index, if it is complete. It has everything up to [`Store::indexed_through`].
     pub fn index(&self, group: GroupId) -> Option<Index> {
         self.indexed_through(group).and(self.indexes.sound(group)).map(|it| it.index.clone())
     }
@@ -141,7 +142,7 @@ impl Store {
         self.indexes.sound(group).is_some_and(|it| it.is_far_behind)
     }
 
-    /// The archive has every run after this that is to be had. None while older ones are being copied.
+    /// The index after which the archive has every run that is to be had. `None` while older runs are being copied.
     fn floor(&self, group: GroupId) -> Option<u64> {
         let floor = self.group(group)?.missing_runs_through.unwrap_or(0);
         (floor == 0 || self.indexes.groups.get(&group)?.wish.takes_as_whole).then_some(floor)
@@ -272,10 +273,11 @@ impl Store {
                     xxh3_64_with_seed(&self.indexes.loads.to_le_bytes(), self.options.opening);
                 let last = tables.last().map(|table| table.header);
                 let (salt, after) = last.map_or((drawn, floor), |it| (it.salt, it.through));
-                let (index, next) = (
+                let (index, mut next) = (
                     Index { salt, tables, ..Index::default() },
                     Header::new(salt, after, after, 0),
                 );
+                next.unused_namings = u8::MAX;
                 (*loaded, upkeep.is_trusted) =
                     (Some(Loaded { index, next, has_freed_room, ..Loaded::default() }), true);
             }
@@ -300,7 +302,8 @@ impl Loaded {
     fn take(&mut self, outcome: Outcome, goal: Option<u64>) {
         match outcome {
             Outcome::Loaded { .. } => unreachable!("it replaces this"),
-            Outcome::Scanned(Scanned { fresh, bytes, last, has_reached_end }) => {
+            Outcome::Scanned(Scanned { fresh, bytes, last, has_reached_end, used_namings }) => {
+                self.next.unused_namings &= !used_namings;
                 (self.index.fresh, self.fresh_bytes) = (fresh.into(), self.fresh_bytes + bytes);
                 if let Some(last) = last {
                     ((self.next.through, self.next.anchor), self.durable_at) = (last, None);
@@ -309,9 +312,10 @@ impl Loaded {
                 self.complete_through = goal.filter(|_| has_reached_end).or(self.complete_through);
             }
             Outcome::Flushed(table) => {
-                self.index.tables.push(table.into());
+                self.index.tables.push(table);
                 (self.index.fresh, self.fresh_bytes) = (Arc::default(), 0);
                 (self.next.after, self.is_planned) = (self.next.through, false);
+                self.next.unused_namings = u8::MAX;
             }
             Outcome::Merging(merge) => self.merges.push(*merge),
             Outcome::Merged(table) => {
@@ -319,7 +323,7 @@ impl Loaded {
                     (&mut self.index.tables, table.header);
                 let upto = |index| tables.partition_point(|it| it.header.through <= index);
                 let inputs = upto(after)..upto(through);
-                tables.splice(inputs, [table.into()]);
+                tables.splice(inputs, [table]);
                 self.is_planned = false;
             }
         }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 /// A new store's first segment has one of these many numbers.
 const FIRST_SEGMENTS: u64 = FIRST_COPIED_SEGMENT / 16;
-/// An upgraded or restored one skips up to this many.
+/// An upgraded or restored store skips up to this many segment numbers.
 const SKIPPED_SEGMENTS: u64 = FIRST_SEGMENTS / 16;
 /// Each opening skips up to this many numbers for other files, so that copies of one store part ways too.
 const SKIPPED_FILES: u64 = 1 << 30;
@@ -33,13 +33,13 @@ pub struct Recovered {
 /// One group, as it was found.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RecoveredGroup {
-    /// Empty if none was set.
+    /// The group's state, which is empty if none was set.
     pub state: Vec<u8>,
     /// The newest checkpoint. The archive holds the runs up to it and no later ones.
     pub checkpoint: Option<Checkpoint>,
     /// The oldest entry that is kept.
     pub first_index: u64,
-    /// With no entries this is `first_index - 1`.
+    /// The newest entry. With no entries this is `first_index - 1`.
     pub last_index: u64,
 }
 

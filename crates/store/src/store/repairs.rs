@@ -278,7 +278,7 @@ impl Store {
         }
     }
 
-    /// Nothing, if the file is not needed, is not yet written, or is being replaced.
+    /// A new inspection of the file, unless the file is not needed, is not yet written, or is being replaced.
     pub(super) fn inspection(&self, name: FileName) -> Option<Inspection> {
         if self.repairs.open.get(&name).is_some_and(|repair| repair.draft(name).is_some()) {
             return None;
@@ -457,7 +457,7 @@ impl Store {
             Ok(Some(Repaired::Segment)) => {
                 self.log.close_sealed_segments();
                 self.note_replaced(name);
-                // It may have taken spoilt entries along.
+                // The new file may have taken spoilt entries along.
                 self.dir.suspects().extend((!repair.wants().is_empty()).then_some(name));
                 true
             }
@@ -516,8 +516,8 @@ impl Store {
         self.dir.suspects().insert(name);
     }
 
-    /// What was found while these files could not be read no longer holds. Nor does the plan of any rewrite,
-    /// since each goes by its neighbours.
+    /// Has these files inspected again, since what was found while they could not be read no longer holds. Nor does the
+    /// plan of any rewrite, since each goes by its neighbours.
     pub(super) fn inspect_afresh(&mut self, names: Vec<FileName>) {
         let is_stale = |name: &FileName, it: &mut Repair| {
             names.contains(name) || matches!(it, Repair::Segment { .. }) && !it.wants().is_empty()

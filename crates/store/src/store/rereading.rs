@@ -10,7 +10,7 @@ use crate::job::Work;
 const LEAST_REST_MS: u64 = 500;
 const LONGEST_REST_MS: u64 = 60_000;
 
-/// It exists while any block is unread.
+/// When the drive is asked next. This exists while any block is unread.
 pub(super) struct Rereading {
     since_ms: u64,
     next_ms: u64,
@@ -24,7 +24,7 @@ impl Store {
         !self.dir.unread.is_empty()
     }
 
-    /// The paths of the files with such blocks.
+    /// The paths of the files with blocks that the drive has failed to read.
     pub fn unread_files(&self) -> Vec<String> {
         self.dir.unread.files().into_iter().map(|name| self.dir.path_of(name)).collect()
     }
@@ -57,7 +57,7 @@ impl Store {
         if !come_back.is_empty() {
             self.inspect_afresh(come_back);
         }
-        // One that is under no repair has yet to be replaced.
+        // A file that is still unread, and under no repair, has yet to be replaced.
         self.dir.suspects().extend(self.dir.unread.files());
         Ok(())
     }

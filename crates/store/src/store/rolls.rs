@@ -13,12 +13,12 @@ use std::sync::Arc;
 /// A roll is due once the heads since the last have together carried one item for each so many in it.
 /// Rolls and heads then cost under a fiftieth of the log, even after a year of small segments.
 const ITEMS_PER_CARRIED: usize = 16;
-/// No item takes more.
+/// The most bytes that an item of a roll takes.
 const ITEM_BYTES: u64 = 200;
 
 #[derive(Default)]
 pub(super) struct RollUpkeep {
-    /// The lists may have changed, or the disk may have gained room.
+    /// Whether to look again if a roll is due: the lists may have changed, or the disk may have gained room.
     pub may_be_due: bool,
     /// Damaged copies. None is mended: they go, once a new roll has taken over in the last two heads.
     pub spoilt: BTreeSet<FileName>,

@@ -7,16 +7,16 @@ use crate::repair::Repair;
 use crate::{Error, GroupId, Want, unless_damaged};
 use std::ops::Range;
 
-/// Each costs a read on the caller's thread.
+/// How many later segments' heads are tried for a group's state. Each costs a read on the caller's thread.
 const MOST_HEADS_TRIED: usize = 64;
 
 /// Entries that consecutive batches of a damaged segment still show. A batch that is lost may have replaced the later ones.
 #[derive(Clone, Debug)]
 pub struct Salvage {
     segment: u64,
-    /// Whose they are.
+    /// The group whose entries these are.
     pub group: GroupId,
-    /// Those that the log needs.
+    /// The indexes of the entries that the log needs.
     pub indexes: Range<u64>,
     /// The index of the group's last entry in that segment, as it was sealed.
     pub last_lost: u64,
@@ -30,7 +30,7 @@ impl Store {
         })
     }
 
-    /// Give each to [`Store::prove_salvage`].
+    /// The salvage that awaits the caller's judgement. Give each to [`Store::prove_salvage`].
     pub fn unjudged_salvage(&self) -> Vec<Salvage> {
         let parts = self.rewrites().flat_map(|(n, it)| it.parts.iter().map(move |part| (n, part)));
         let found = parts.flat_map(|(segment, (&group, part))| {
@@ -40,7 +40,7 @@ impl Store {
         found.collect()
     }
 
-    /// Reads one of them, unless it is damaged.
+    /// Reads one entry of a salvage, unless it is damaged.
     pub fn salvaged(&self, salvage: &Salvage, index: u64) -> Result<Option<Vec<u8>>, Error> {
         let rewrite = self.rewrites().find(|it| it.0 == salvage.segment);
         let place = rewrite.and_then(|it| it.1.parts.get(&salvage.group)?.salvaged(index));
@@ -49,7 +49,7 @@ impl Store {
         unless_damaged(file.and_then(|file| place.read(&file, salvage.group, index)))
     }
 
-    /// Has those before `until` kept. The caller must know them to be of the group's present log.
+    /// Has the salvaged entries before `until` kept. The caller must know them to be of the group's present log.
     pub fn prove_salvage(&mut self, salvage: &Salvage, until: u64) {
         let repair = self.repairs.open.get_mut(&FileName::Segment(salvage.segment));
         if let Some(Repair::Segment { rewrite, .. }) = repair

@@ -21,7 +21,7 @@ pub struct Shelved {
 }
 
 impl Store {
-    /// None unless the group's archive may reach back before its base.
+    /// How far back the group's archive reaches, if that may be before its base.
     pub fn shelved(&self, id: GroupId) -> Option<Shelved> {
         self.group(id)?.shelved
     }

@@ -28,7 +28,7 @@ pub enum Seam {
     Unused,
     /// Nothing can be read yet. Ask again later.
     Unreadable,
-    /// With the last entry that is kept and sound.
+    /// The group's entries there end with this one, the last that is kept and sound.
     At {
         /// Its index.
         index: u64,
@@ -121,7 +121,7 @@ impl Store {
         self.awaits_audit = !has_passed;
     }
 
-    /// What the verdict is to be drawn from.
+    /// How the group's entries in a withheld segment end, from which the caller draws its verdict.
     pub fn seam(&self, segment: u64, group: GroupId) -> Result<Seam, Error> {
         let held = match unless_damaged(self.log.held_in(segment, group))? {
             Some(held) if held.is_empty() => return Ok(Seam::Unused),
@@ -134,7 +134,7 @@ impl Store {
                 return Ok(Seam::At { index, last: last.into(), next });
             }
         }
-        // Until then an inspection may yet restore its seal.
+        // Until the segment is under repair, an inspection may yet restore its seal.
         let comes_from_peers = self.is_under_repair(FileName::Segment(segment));
         Ok(if comes_from_peers { Seam::Unused } else { Seam::Unreadable })
     }
@@ -144,7 +144,8 @@ impl Store {
         Arc::make_mut(&mut self.log.withheld).remove(&(segment, group));
     }
 
-    /// The note must wait for the marks, and for the replacement of a file that only memory disowns.
+    /// Notes on disk that the vetting is over. That must wait for the marks, and for the replacement of a file that
+    /// only memory disowns.
     pub(super) fn tick_vetting(&mut self) {
         if self.is_vetting
             && !self.awaits_audit

@@ -199,7 +199,7 @@ fn searches_that_were_prefetched_hardly_wait_however_many_tables_there_are() {
     }
     let disk = Meter::new();
     let mut store = disk.open_store(Options::default());
-    let namings: &[quorate_store::Naming] = &[|key, _| Some((name(key), 0))];
+    let namings: &[quorate_store::Naming] = &[|key, _| Some((name(key), 0)), |_, _| None];
     store.want_index(1, IndexWish { namings, after: 0, table_bytes: 5000, takes_as_whole: false });
     let mut now_ms = 0;
     for runs in [100, 1000] {
@@ -222,6 +222,10 @@ fn searches_that_were_prefetched_hardly_wait_however_many_tables_there_are() {
             cost.waits,
             cost.reads
         );
+        let unused = index.of_naming(1);
+        let cost =
+            disk.cost_of(|| assert!(names.clone().all(|it| unused.find(&it).unwrap().is_none())));
+        assert_eq!(cost.reads, 0, "no record has a name of that kind");
     }
 }
 

@@ -114,6 +114,35 @@ fn the_latest_record_of_each_name_is_found_in_few_tables_that_a_restart_keeps() 
     node.assert_finds(0..100 * PER_RUN, recurring);
 }
 
+/// Release 0.9.0 did not note which namings a table has, and a note may be damaged.
+#[test]
+fn a_rare_name_is_found_after_merges_and_restarts_whatever_the_notes_of_the_tables() {
+    const RARE: u64 = 1 << 50;
+    let namings: &[Naming] = &[naming, |key, value| {
+        let number = u64::from_le_bytes(*value.first_chunk()?);
+        naming(key, &(RARE + number).to_le_bytes()).filter(|_| number % 1000 == 7)
+    }];
+    let wish = IndexWish { namings, after: 0, table_bytes: 3000, takes_as_whole: false };
+    for spoilt in [&[][..], &[0; 9], &[0xff; 9]] {
+        let mut node = Node::new(1);
+        for last in 1..=60 {
+            node.store.want_index(GROUP, wish);
+            node.settle().and_then(|_| node.live(last, |stamp| stamp)).unwrap();
+            let rare = node.store.index(GROUP).unwrap().of_naming(1);
+            for number in (7..last * PER_RUN).step_by(1000) {
+                assert!(rare.find(&name(RARE + number)).unwrap().is_some(), "{number} at {last}");
+            }
+            if last % 20 == 0 {
+                for (path, _) in node.tables() {
+                    let file = node.disk.open(&path).unwrap();
+                    file.write_at(512, spoilt).and_then(|()| file.sync()).unwrap();
+                }
+                node = node.restart();
+            }
+        }
+    }
+}
+
 /// An earlier release wrote nothing after a table's header, and gave each record only one name.
 #[test]
 fn the_tables_of_an_earlier_release_are_made_again_with_every_name() {

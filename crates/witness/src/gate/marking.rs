@@ -1,8 +1,11 @@
-//! The second gate: getting an [active mark](crate::ledger::active) into the memory of a sure majority.
+//! Marking: getting an [active mark](crate::ledger::active) into the memory of a sure majority.
 //!
-//! It needs no sync, so it is all that the bystanders of a sealed rotation wait for. A fallback read asks with
-//! its own mark, and writes back any longer one that it meets. Otherwise one read could meet the only holder,
-//! and the next miss it.
+//! A record's first two rounds are gates, which store it and then announce it. Marking is the third. It needs no sync,
+//! so it is all that a sealed rotation's *bystanders* wait for: the opens and reads of its committee, which go on under
+//! the old epoch during the gates.
+//!
+//! A fallback read asks with its own mark, and writes back any longer one that it meets. Otherwise one read could meet
+//! the only holder, and the next miss it.
 
 use quorate_planted::planted;
 use quorate_protocol::ShardId;
@@ -37,7 +40,7 @@ impl Marking {
         Self { is_reading: true, ..Self::new(shard, held, own, None) }
     }
 
-    /// Once this returns a mark, a sure majority has it, and the gate is closed.
+    /// Once this returns a mark, a sure majority has it, and the marking is closed.
     pub fn advance(&mut self, cx: &mut Context) -> Option<Head> {
         let shard = self.shard;
         if !self.poll.has_sure_majority(cx, shard, 0) {

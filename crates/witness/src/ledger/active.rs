@@ -15,7 +15,7 @@ use super::{Ledger, Ledgers};
 
 #[derive(Clone, Copy)]
 pub(super) struct Active {
-    /// A prefix of what is stored.
+    /// The end of the active part, which is a prefix of what is stored.
     mark: Head,
     /// A sure majority has a mark of this length, as a wave from this node has seen.
     spread: u64,
@@ -24,7 +24,8 @@ pub(super) struct Active {
 impl Active {
     pub const NOTHING: Self = Self { mark: Head::EMPTY, spread: 0 };
 
-    /// A shard has no seal when it appends one of these. So no mark need pass from one roster to the next.
+    /// Raises the mark to a record that begins sealing or changes the witnesses. A shard has no seal when it appends
+    /// one of these, so no mark need pass from one roster to the next.
     pub fn follow(&mut self, head: Head, record: &Record) {
         let changes_roster = matches!(record, Record::Witnesses(_));
         if *record == Record::Sealing || changes_roster && !planted!("seal-roster-drops-the-mark") {
@@ -37,7 +38,7 @@ impl Active {
     }
 }
 
-/// Of two prefixes of one ledger.
+/// The shorter of two prefixes of one ledger.
 pub(crate) fn shorter(one: Head, other: Head) -> Head {
     std::cmp::min_by_key(one, other, |it| it.length)
 }
@@ -58,7 +59,7 @@ impl Ledger {
 }
 
 impl Ledgers {
-    /// The local copy must hold `head`.
+    /// Raises the mark to `head`, which the local copy must hold.
     pub fn raise_mark(&mut self, shard: ShardId, head: Head) {
         let mark = &mut self.ledgers[shard as usize].active.mark;
         *mark = std::cmp::max_by_key(*mark, head, |it| it.length);

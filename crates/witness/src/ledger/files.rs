@@ -25,7 +25,7 @@ pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> Result<Store, Error> {
     open_as(disk, segment_bytes, 0, 0)
 }
 
-/// The same for a running node, which may begin the store. See [`Options`].
+/// Opens the store of a running node, which may begin it. See [`Options`].
 pub fn open_as(
     disk: Arc<dyn Disk>,
     segment_bytes: u64,
@@ -47,10 +47,10 @@ pub fn open_as(
 /// Names a prefix of a ledger to a lender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Voucher {
-    /// It ends in an entry.
+    /// The prefix, which ends in an entry.
     head: Head,
     entries: u64,
-    /// That entry's record, since no other node may have that one.
+    /// The record of its last entry, since no other node may have that one.
     last: Option<Record>,
 }
 
@@ -114,7 +114,7 @@ pub fn tend(store: &mut Store, shards: u32, now: u64) -> Result<(), Error> {
         if group >= shards.into() {
             shed_damaged_orders(store, shards)?;
         } else if let Want::Checkpoint { index, .. } = want {
-            // It only shortens a start, and the next one will do as well.
+            // A checkpoint only shortens a start, and the next one will do as well.
             store.give_up_checkpoint(group, index);
         }
     }
@@ -151,14 +151,15 @@ pub fn owed_orders(store: &Store) -> u64 {
     store.state(ORDERS).try_into().map_or(0, u64::from_le_bytes)
 }
 
-/// Sets that number.
+/// Sets the number that `owed_orders` gives.
 pub fn owe_orders(store: &mut Store, count: u64) {
     if owed_orders(store) != count {
         store.set_state(ORDERS, &count.to_le_bytes());
     }
 }
 
-/// Whether it has fewer since. The node then counts as blank, since every other may have lost them too.
+/// Whether the store has fewer orders than when it left some out. The node then counts as blank, since every other may
+/// have lost them too.
 pub fn lacks_orders(store: &Store) -> bool {
     store.last_index(ORDERS) < owed_orders(store)
 }

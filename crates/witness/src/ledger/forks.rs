@@ -25,7 +25,7 @@ use crate::message::Offer;
 pub enum Fork {
     /// A neighbour says that there is one.
     Rumoured,
-    /// It has met a copy with this witnessed head.
+    /// The witness has met a copy with this witnessed head.
     Met(Head),
 }
 
@@ -47,7 +47,7 @@ impl Ledgers {
         Ok(self.get(shard).accepted >= stamp && self.lacks(shard, stamp.head)?)
     }
 
-    /// One of this copy and the offered one lacks a record that is witnessed in the other.
+    /// Decides who yields, when this copy or the offered one lacks a record that is witnessed in the other.
     pub(super) fn meet_timeline(&mut self, offer: &Offer) {
         let (shard, ledger) = (offer.shard, self.get(offer.shard));
         let yields = match (ledger.is_sure(), offer.is_live) {
@@ -61,7 +61,7 @@ impl Ledgers {
         *(if yields { &mut self.contradicted } else { &mut self.to_show }) = Some(shard);
     }
 
-    /// This only informs the operator. It is the poll that waits.
+    /// Notes a fork in an unsure ledger. This only informs the operator: it is the poll that waits.
     pub fn note_fork(&mut self, shard: ShardId, fork: Fork) {
         let ledger = self.get_mut(shard);
         if ledger.is_sure() || fork == Fork::Rumoured && ledger.fork.is_some() {

@@ -13,7 +13,8 @@ use super::prefix::{Prefix, Ticks};
 use crate::{Error, STORE_DIR};
 
 const FORMAT: u8 = 1;
-/// The same, after a count of ticks. A value that has none is never written so, since peers lend entries by their checksums.
+/// The format of a value that follows a count of ticks. A value that has none is never written so, since peers lend
+/// entries by their checksums.
 const WITH_TICKS: u8 = 2;
 
 /// The state of a shard's group.
@@ -22,7 +23,7 @@ pub(super) struct State {
     pub promised: Ballot,
     pub accepted: Stamp,
     pub witnessed: Stamp,
-    /// Those in the two prefixes.
+    /// The ticks in the accepted prefix, and in the witnessed one.
     #[serde(skip)]
     pub ticks: [Ticks; 2],
     /// See [`Ledger::is_given_up`](super::Ledger::is_given_up). It trails the rest, where 0.9.0 does not look.
@@ -49,7 +50,7 @@ impl State {
         store.set_state(shard.into(), &bytes);
     }
 
-    /// The accepted one, and the witnessed one.
+    /// The accepted prefix, and the witnessed one.
     pub fn prefixes(&self) -> [Prefix; 2] {
         let heads = [self.accepted.head, self.witnessed.head];
         [0, 1].map(|at| Prefix { head: heads[at], ticks: self.ticks[at] })
@@ -66,10 +67,10 @@ pub(super) struct Entry {
 /// The start of an entry. It can be read alone, since decoding a link checks and hashes its epoch.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header {
-    /// Of the prefix that ends here.
+    /// The digest of the prefix that ends here.
     pub digest: Hash,
     pub earlier: Earlier,
-    /// Those before the record.
+    /// The ticks before the record.
     #[serde(skip)]
     pub ticks: Ticks,
 }

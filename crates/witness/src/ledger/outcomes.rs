@@ -25,7 +25,7 @@ impl View<'_> {
         Ok(first..number_after(next.map_or(self.entries(), |(index, _)| *index))?)
     }
 
-    /// The position and the hashes of one of those records.
+    /// The position and the hashes of the record of outcomes with this number.
     pub fn outcome_record(&self, number: u64) -> Result<(u64, Box<[Rung]>), Error> {
         let missing = || unreadable(format!("shard {} lacks outcomes record {number}", self.shard));
         let newest = self.directory.added.outcomes.ok_or_else(missing)?;

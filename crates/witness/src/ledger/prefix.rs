@@ -15,7 +15,7 @@ use crate::Error;
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Ticks {
     pub all: u64,
-    /// Those since the last other record.
+    /// The ticks since the last other record.
     pub run: u64,
 }
 
@@ -98,7 +98,7 @@ impl Runs {
         self.0.retain(|(last, _)| *last < length);
     }
 
-    /// For a length from the witnessed one up to `end`.
+    /// The ticks in the prefix of this length, which must lie from the witnessed one up to `end`.
     pub fn ticks_at(&self, length: u64, end: Prefix) -> Ticks {
         let next = self.0.get(self.0.partition_point(|(last, _)| *last < length));
         let (last, Ticks { all, run }) = next.copied().unwrap_or((end.head.length, end.ticks));

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) struct ListEnds(BTreeMap<Name, u64>);
 
 impl ListEnds {
-    /// Zero if it has none.
+    /// The index of the committee's last record, or zero if it has none.
     pub fn newest(&self, committee: &Name) -> u64 {
         self.0.get(committee).copied().unwrap_or(0)
     }
@@ -25,7 +25,7 @@ impl ListEnds {
         self.0.insert(committee, index);
     }
 
-    /// What it was after the first `length` entries.
+    /// The ends as they were after the first `length` entries.
     pub fn within(&self, store: &Store, shard: ShardId, length: u64) -> Result<Self, Error> {
         let mut newest = self.0.clone();
         for index in newest.values_mut() {
@@ -42,7 +42,7 @@ impl ListEnds {
 #[derive(Default, Serialize)]
 pub(super) struct Reports {
     ends: ListEnds,
-    /// That of the first [`Record::EndOfElders`].
+    /// The index of the first [`Record::EndOfElders`].
     end_of_elders: Option<u64>,
 }
 
@@ -55,7 +55,7 @@ impl<'de> Deserialize<'de> for Reports {
 }
 
 impl Reports {
-    /// Zero if it has none.
+    /// The index of the committee's last report, or zero if it has none.
     pub fn newest(&self, committee: &Name) -> u64 {
         self.ends.newest(committee)
     }
@@ -68,7 +68,7 @@ impl Reports {
         self.end_of_elders.get_or_insert(index);
     }
 
-    /// What it was after the first `length` entries.
+    /// This part of the directory as it was after the first `length` entries.
     pub fn within(&self, store: &Store, shard: ShardId, length: u64) -> Result<Self, Error> {
         let ends = self.ends.within(store, shard, length)?;
         Ok(Self { ends, end_of_elders: self.end_of_elders.filter(|it| *it <= length) })

@@ -70,7 +70,7 @@ impl<'a> View<'a> {
         self.directory.committees(self.entries())
     }
 
-    /// Those from `start` on that may hold `key`, in order of name. This reads no disk.
+    /// The committees from `start` on that may hold `key`, in order of name. This reads no disk.
     pub fn names_from(
         &self,
         key: Option<&PublicKey>,
@@ -143,12 +143,12 @@ impl<'a> View<'a> {
         self.directory.placements(self.entries()).next()
     }
 
-    /// The shard's latest, as far as the view reaches.
+    /// The shard's latest generation, as far as the view reaches.
     pub fn generation(&self) -> Generation {
         self.generations().next_back().unwrap_or(0)
     }
 
-    /// The id of that generation, unless an older release began it.
+    /// The id of the latest generation, unless an older release began it.
     pub fn generation_id(&self) -> Option<GenerationId> {
         self.directory.landmarks(0, self.entries()).rev().find_map(|record| match record {
             Record::Birth(birth) => Some(birth.id()),
@@ -189,12 +189,12 @@ pub struct Chain {
     pub(super) stored: Snapshot,
     pub(super) shard: ShardId,
     pub(super) length: u64,
-    /// These two may lie past the view's head.
+    /// The committee's newest link. This and `newest_report` may lie past the view's head.
     pub(super) newest: Option<Place>,
     pub(super) newest_report: u64,
     /// The index of the record that began the shard's generation.
     pub(super) last_generation: u64,
-    /// The same of the last generation that began with a loss of data.
+    /// The index of the record that began the last generation to follow a loss of data.
     pub(super) last_loss: u64,
 }
 

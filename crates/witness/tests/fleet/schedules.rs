@@ -571,14 +571,19 @@ fn a_witness_is_restored_only_once_it_has_synced_what_it_copied() {
 /// A reported link survives a power cut of the whole fleet at the moment it is reported.
 #[test]
 fn an_acknowledgement_waits_for_the_disk() {
-    let mut world = five_nodes();
-    let head = world.rotate_and_wait(0);
-    (0..5).for_each(|node| world.restart(node));
-    world.lose_records(0, 0);
-    world.restart_wiped(0);
-    world.elect_unanimously(0, 1);
-    world.expect_within(5_000, "the sweep", World::is_settled);
-    assert_eq!(world.shards[0].head(), head);
+    // A quick disk would finish its sync during the second round in any case.
+    let disks: [fn(&mut _) -> u64; 2] = [|_| 2, |_| 200];
+    for sync_ms in disks {
+        let mut world = five_nodes();
+        world.sync_ms = sync_ms;
+        let head = world.rotate_and_wait(0);
+        (0..5).for_each(|node| world.restart(node));
+        world.lose_records(0, 0);
+        world.restart_wiped(0);
+        world.elect_unanimously(0, 1);
+        world.expect_within(5_000, "the sweep", World::is_settled);
+        assert_eq!(world.shards[0].head(), head);
+    }
 }
 
 /// A leader's confirmation is delayed past a rotation and a restart of the witness that asked.

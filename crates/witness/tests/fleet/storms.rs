@@ -1,6 +1,6 @@
 //! What a storm of rotations costs each witness, and what becomes of it without its collector.
 
-use quorate_protocol::ledger::Head;
+use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::{NodeId, ShardId};
 use rand::Rng;
 
@@ -76,6 +76,96 @@ fn a_lone_rotation_waits_for_no_turn_once_the_storm_is_over() {
     storm(&mut world, 500);
     // It takes one wave to be accepted, and one to be announced.
     assert!(before < 2 * 24 && slowest(&mut world) <= before + world.tick_ms);
+}
+
+/// A fleet that is large enough for slow turns, which are 96 ms apart.
+fn large_fleet() -> World {
+    let mut world = World::founded(1, 1152, 10);
+    (0..10).for_each(|shard| _ = world.rotate_and_wait(shard));
+    world.tick_ms = 2;
+    world.run(5000);
+    world
+}
+
+type Deed = fn(&mut World, ShardId) -> Head;
+
+fn tick(world: &mut World, shard: ShardId) -> Head {
+    world.append(shard, Record::Ticks(1))
+}
+
+fn wait_for(world: &mut World, shard: ShardId) -> u64 {
+    world.expect_within(1000, "the gate", |it| it.shards[shard as usize].is_at_rest())
+}
+
+#[test]
+fn ticks_share_slow_turns_in_a_large_fleet_and_hold_up_no_rotation() {
+    let mut world = large_fleet();
+    world.rotate(0);
+    let calm_ms = wait_for(&mut world, 0);
+    world.run(500);
+    tick(&mut world, 0);
+    assert!(wait_for(&mut world, 0) <= calm_ms + 24, "a lone tick waits for no slow turn");
+
+    // Too few for a storm, so each used to cost every node a sync.
+    world.traffic = Traffic::default();
+    for nth in 0..30 {
+        tick(&mut world, nth % 10);
+        world.run(32);
+    }
+    assert!(wait_for(&mut world, 9) <= calm_ms + 96);
+    let syncs = world.traffic.syncs / 1152;
+    assert!(syncs <= 13, "{syncs} syncs for 30 ticks");
+
+    // The rotation comes after a tick, or a tick comes while the rotation has yet to be announced.
+    for rotate in [World::rotate, World::seal] {
+        let mut wait = |deeds: &[Deed], rotation: usize| {
+            // The next slow turn is then as far off as it can be.
+            tick(&mut world, 1);
+            wait_for(&mut world, 1);
+            let began = world.now;
+            let heads = Vec::from_iter(deeds.iter().map(|it| (it(&mut world, 0), world.run(4)).0));
+            while world.shards[0].floor().length < heads[rotation].length {
+                assert!(world.now < began + 1000);
+                world.activate(0);
+                world.run(1);
+            }
+            let took_ms = world.now - began;
+            wait_for(&mut world, 0);
+            took_ms
+        };
+        let alone_ms = wait(&[rotate], 0);
+        let beside_ms = [wait(&[tick, rotate], 1), wait(&[rotate, tick], 0)];
+        assert!(beside_ms.iter().all(|it| *it <= alone_ms + 10), "{beside_ms:?}, {alone_ms}");
+    }
+}
+
+/// A node that hears nothing from the next for 100 ms stands in for the collector.
+#[test]
+fn a_long_turn_or_slow_disks_raise_no_second_collector() {
+    let mut world = World::new(1, 300, 10);
+    world.always_storms = true;
+    let mut world = world.found();
+    (0..10).for_each(|shard| _ = world.rotate_and_wait(shard));
+    world.run(5000);
+    world.traffic = Traffic::default();
+    for nth in 0..30 {
+        tick(&mut world, nth % 10);
+        world.run(80);
+    }
+    wait_for(&mut world, 9);
+    let syncs = world.traffic.syncs / 300;
+
+    let mut world = fleet(300);
+    let disks: [fn(&mut _) -> u64; 2] = [|_| 2, |_| 150];
+    let [quick, slow] = disks.map(|sync_ms| {
+        world.sync_ms = sync_ms;
+        storm(&mut world, 100);
+        world.traffic = Traffic::default();
+        storm(&mut world, 100);
+        world.traffic.packets / 300
+    });
+    println!("{syncs} syncs for 30 ticks; packets {quick} and {slow}");
+    assert!(syncs <= 13 && slow <= 2 * quick);
 }
 
 #[test]

@@ -6,8 +6,6 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- define "quorate.container" -}}
 image: {{ .Values.image | quote }}
 workingDir: /var/lib/quorate
-volumeMounts:
-  - { name: volume, mountPath: /var/lib/quorate }
 securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true

@@ -1,3 +1,6 @@
+{{- if and .Values.shelf.claims (not .Values.shelf.secret) }}
+{{- fail "shelf.claims needs shelf.secret" }}
+{{- end }}
 {{- range $zone, $count := .Values.zones }}
 ---
 apiVersion: apps/v1
@@ -43,10 +46,22 @@ spec:
         - name: await
           command: [quorate-volume, await]
           {{- include "quorate.container" $ | nindent 10 }}
+          volumeMounts:
+            - { name: volume, mountPath: /var/lib/quorate }
       containers:
         - name: node
           command: [quorate-volume, run]
           {{- include "quorate.container" $ | nindent 10 }}
+          volumeMounts:
+            - { name: volume, mountPath: /var/lib/quorate }
+          {{- if $.Values.shelf.secret }}
+            - { name: shelf, mountPath: /etc/quorate/shelf, readOnly: true }
+            {{- range $store, $_ := $.Values.shelf.claims }}
+            - { name: store-{{ $store }}, mountPath: /mnt/shelf/{{ $store }} }
+            {{- end }}
+          env:
+            - { name: QUORATE_SHELF_FILE, value: /etc/quorate/shelf/shelf.toml }
+          {{- end }}
           resources: {{- toYaml $.Values.resources | nindent 12 }}
           ports:
             - { name: peers, containerPort: 7400 }
@@ -59,6 +74,16 @@ spec:
             httpGet: { path: /healthz, port: clients, scheme: HTTPS }
             timeoutSeconds: 10
             failureThreshold: 12
+      {{- if $.Values.shelf.secret }}
+      volumes:
+        - name: shelf
+          # Its files belong to root, and the node reads them by its group.
+          secret: { secretName: {{ $.Values.shelf.secret | quote }}, defaultMode: 0440 }
+        {{- range $store, $claim := $.Values.shelf.claims }}
+        - name: store-{{ $store }}
+          persistentVolumeClaim: { claimName: {{ $claim | quote }} }
+        {{- end }}
+      {{- end }}
   volumeClaimTemplates:
     - metadata: { name: volume }
       spec:

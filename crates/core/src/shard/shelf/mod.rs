@@ -52,7 +52,7 @@ pub(crate) struct NodeShelf {
     trouble: Option<(String, u64)>,
 }
 
-/// Since the node's start.
+/// What the node has done with the shelf since its start.
 #[derive(Default)]
 pub(crate) struct Counts {
     pub failures: u64,
@@ -214,10 +214,12 @@ pub(crate) fn finish_shelf_job(host: &mut Host, shards: &mut Shards, done: Shelf
             shard.into_iter().for_each(|it| it.finish_duty(host, asker, ask, pack));
         }
         work::Outcome::Scrubbed(step) => {
-            host.shelf.scrub_turns.is_taken = false;
             host.shelf.counts.scrubbed_bytes += step.bytes;
             host.shelf.counts.mended += step.mended;
-            shard.into_iter().for_each(|it| it.shelf.scrubber.finish(host.clock(), &step));
+            let (now, mut scrubber) = (host.clock(), shard.map(|it| &mut it.shelf.scrubber));
+            scrubber.iter_mut().for_each(|it| it.finish(now, &step));
+            let hurries = scrubber.is_some_and(|it| it.is_hurrying());
+            host.shelf.scrub_turns.finish(now, if hurries { 0 } else { step.bytes });
         }
         work::Outcome::Confirmed(through) => {
             shard.into_iter().for_each(|it| it.shelf.rounds.old.finish(through))

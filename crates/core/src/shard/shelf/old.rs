@@ -13,10 +13,10 @@ use quorate_planted::planted;
 use quorate_shard::state::ShardState;
 use quorate_store::Snapshot;
 
-/// It lasts for one term.
+/// How far a leader has had the old entries confirmed. It lasts for one term.
 #[derive(Default)]
 pub(super) struct OldEntries {
-    /// Those up to here are confirmed, or in packs. It is [`Index::MAX`] once no old one follows.
+    /// The entries up to here are confirmed, or in packs. It is [`Index::MAX`] once no old one follows.
     through: Index,
     is_reading: bool,
 }
@@ -33,7 +33,7 @@ impl OldEntries {
 impl Shard {
     /// The last entry that may be packed so far.
     pub(super) fn packable_through(&self) -> Index {
-        match self.state().began_before_level_7() && !planted!("old-entries-are-packed-unasked") {
+        match self.state().has_legacy_history() && !planted!("old-entries-are-packed-unasked") {
             true => self.shelf.rounds.old.through.min(self.applied()),
             false => self.applied(),
         }
@@ -50,7 +50,7 @@ impl Shard {
         let work = Work::Confirm { from, log, copies: copies.clone() };
         let job = ShelfJob { group, instance: self.instance, shelf: shelf.clone(), list, work };
         self.shelf.rounds.old.is_reading = true;
-        host.outbox.output.jobs.push(Job::of_shelf(Lane::Shelf, job));
+        host.io.outbox.output.jobs.push(Job::of_shelf(Lane::Shelf, job));
     }
 }
 

@@ -23,7 +23,8 @@ const LOSS_BELIEVED_MS: u64 = 5000;
 
 #[derive(Default)]
 pub(super) struct Readers {
-    /// By the number of its fetch. One whose time has run out has been answered, and only its fetch goes on.
+    /// The waiting requests, by the number of their fetch. One whose time has run out has been answered, and only its
+    /// fetch goes on.
     waiting: BTreeMap<u64, Option<Pending>>,
     forgets_at: u64,
 }
@@ -40,7 +41,7 @@ pub(crate) struct View {
 }
 
 impl View {
-    /// None if the shard has no pack.
+    /// The shard's part of the shelf, or `None` if the shard has no pack.
     pub fn of(host: &Host, shelving: &Shelving) -> Option<Self> {
         (shelving.list.packs() > 0).then(|| Self {
             shelf: host.shelf.shelf.clone(),
@@ -51,7 +52,7 @@ impl View {
         })
     }
 
-    /// None if the entry is in no pack.
+    /// Reads an entry from the shelf's cache. Gives `None` if the entry is in no pack.
     pub fn entry(&self, index: Index) -> Option<Result<Bytes, Failure>> {
         let Some(shelf) = &self.shelf else { return Some(Err(Unknown::Busy.into())) };
         Some(match shelf.cached(&self.list, index) {
@@ -87,12 +88,12 @@ pub(crate) fn await_entry(
     readers.waiting.insert(reader, Some(pending));
     let work = Work::Fetch { reader, index };
     let job = ShelfJob { group, instance: 0, shelf, list, work };
-    host.outbox.output.jobs.push(Job::of_shelf(Lane::ShelfRead, job));
+    host.io.outbox.output.jobs.push(Job::of_shelf(Lane::ShelfRead, job));
 }
 
 pub(super) fn finish(host: &mut Host, reader: u64, may_go_on: bool) {
     match host.shelf.readers.waiting.remove(&reader).flatten() {
-        Some(pending) if may_go_on => host.returned.push(pending.into()),
+        Some(pending) if may_go_on => host.io.returned.push(pending.into()),
         Some(pending) => host.reply(pending.caller, Err(Unknown::Busy.into())),
         None => {}
     }

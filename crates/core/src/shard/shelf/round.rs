@@ -11,6 +11,7 @@ use crate::{Job, Lane};
 use quorate_consensus::{Index, Term};
 use quorate_planted::planted;
 use quorate_protocol::NodeId;
+use quorate_protocol::majority::least_majority;
 use quorate_shard::state::{Mark, Shelved};
 use quorate_shelf::PackRef;
 use rand::seq::SliceRandom;
@@ -48,11 +49,12 @@ pub(crate) struct Ask {
 /// A leader's side. It lasts for one term.
 #[derive(Default)]
 pub(super) struct Rounds {
-    /// None unless it leads, and should be shelving.
+    /// The term, while this replica leads and should be shelving.
     term: Option<Term>,
     due_at: u64,
     rests_until: u64,
-    /// It stays the same when a round begins again, so that a failed one leaves no further object behind.
+    /// The pack to ask for. It stays the same when a round begins again, so that a failed one leaves no further object
+    /// behind.
     wanted: Option<Ask>,
     round: Option<Round>,
     pub old: super::old::OldEntries,
@@ -61,7 +63,7 @@ pub(super) struct Rounds {
 struct Round {
     ask: Ask,
     awaited: Vec<NodeId>,
-    /// Those that will be asked to read it back.
+    /// The replicas that will be asked to read the pack back.
     checkers: Vec<NodeId>,
     pack: Option<PackRef>,
     began_at: u64,
@@ -76,7 +78,7 @@ pub(super) struct Duty {
 }
 
 impl Rounds {
-    /// None unless it leads, and should be shelving.
+    /// For how long a round has been due, while this replica leads and should be shelving.
     pub fn overdue_ms(&self, now: u64) -> Option<u64> {
         self.term.map(|_| now.saturating_sub(self.due_at))
     }
@@ -130,8 +132,9 @@ impl Shard {
         let is_fit = |node: &NodeId| *node != host.id() && is_heard(host, *node);
         let mut checkers = Vec::from_iter(voters.iter().copied().filter(is_fit));
         checkers.shuffle(&mut host.rng);
-        checkers.truncate(voters.len() / 2);
-        (checkers.len() == voters.len() / 2).then_some(())?;
+        let others = least_majority(voters.len()) - 1;
+        checkers.truncate(others);
+        (checkers.len() == others).then_some(())?;
         let packer = checkers.pop().unwrap_or(host.id());
         checkers.push(host.id());
         Some(Round {
@@ -155,7 +158,7 @@ impl Shard {
             match node == host.id() {
                 true => self.handle_shelf_message(host, node, ShelfMessage::Ask(ask)),
                 false => {
-                    host.outbox.send(node, Message::Shelf(group, ShelfMessage::Ask(ask).into()))
+                    host.io.outbox.send(node, Message::Shelf(group, ShelfMessage::Ask(ask).into()))
                 }
             }
         }
@@ -219,7 +222,7 @@ impl Shard {
                 (host.shelf.packing_jobs + 1, duty.waiting.take());
             let work = Work::Pack { asker, ask, log: host.disk.store.snapshot(group.id()) };
             let job = ShelfJob { group, instance: self.instance, shelf, list: list.clone(), work };
-            host.outbox.output.jobs.push(Job::of_shelf(Lane::Shelf, job));
+            host.io.outbox.output.jobs.push(Job::of_shelf(Lane::Shelf, job));
         }
     }
 
@@ -234,7 +237,7 @@ impl Shard {
         let answer = ShelfMessage::Answer(ask, pack);
         match asker == host.id() {
             true => self.handle_shelf_message(host, asker, answer),
-            false => host.outbox.send(asker, Message::Shelf(self.group(), answer.into())),
+            false => host.io.outbox.send(asker, Message::Shelf(self.group(), answer.into())),
         }
     }
 }

@@ -8,6 +8,7 @@ use anyhow::Result;
 use quorate_client::ClusterFile;
 use quorate_cluster::{Health, Retention, ShardHealth, ShardState, authority_faults};
 use quorate_protocol::Unknown;
+use quorate_protocol::majority::is_majority;
 use quorate_protocol::reply::FleetView;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -146,7 +147,7 @@ pub(super) fn describe(health: &Health) -> String {
         text += "  clients cannot learn those keys until a node that they trust vouches for them; start every node with an older key, and finish any upgrade.\n";
         text += "    If none is left, give clients a cluster.toml that `quorate fleet trust` has brought up to date, and name it here with --clients\n";
     }
-    if health.serving && 2 * up <= health.nodes {
+    if health.serving && !is_majority(up, health.nodes) {
         text += "  half the roster is down; if that is nodes which were added and never started, start them or `quorate fleet remove` them\n";
     }
     if !health.damaged.is_empty() {
@@ -184,10 +185,9 @@ pub(super) fn describe(health: &Health) -> String {
     } else if !health.mute.is_empty() {
         let nodes = numbered("node", &health.mute);
         text += &format!(
-            "  running, but not answering: {nodes}; if that lasts, read its log, free its disk or mend the link,\n"
+            "  running, but not answering: {nodes}; a node that has just started needs a few seconds, so ask again.\n"
         );
-        text +=
-            "    or else stop one node for good, and ask again for the order that writes it off\n";
+        text += "    If that lasts, `quorate fleet recover` says what to do\n";
     }
     if !health.later.is_empty() {
         let nodes = numbered("node", &health.later);

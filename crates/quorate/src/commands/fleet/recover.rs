@@ -81,7 +81,9 @@ async fn next_step(
             _ => due.1.elapsed() >= SETTLE,
         };
         if is_due || started.elapsed() >= wait {
-            return Ok((view, health, next));
+            // A short wait must not end with advice to stop a node that is only starting.
+            let is_early = !is_due && matches!(next, Remedy::MendNodes { .. });
+            return Ok((view, health, if is_early { Remedy::Wait } else { next }));
         }
         progress.set_message("waiting for the fleet to settle");
         tokio::time::sleep(health::POLL).await;
@@ -132,9 +134,10 @@ fn advice(step: &Remedy) -> String {
         Remedy::MountDisks { nodes } => {
             format!("mount the disks of {}, or accept them as shown above", numbered("node", nodes))
         }
-        Remedy::MendNodes { nodes } => {
-            format!("read the log of {}, and check disk and links", numbered("node", nodes))
-        }
+        Remedy::MendNodes { nodes } => format!(
+            "read the log of {}, and free its disk or mend its links. If you cannot, stop one node for good, so that it can be written off",
+            numbered("node", nodes)
+        ),
         Remedy::StartNodes { nodes } => {
             format!(
                 "start {}, since no order can help until more nodes run",
@@ -142,7 +145,7 @@ fn advice(step: &Remedy) -> String {
             )
         }
         Remedy::AddNodes { count: lacking } => format!(
-            "add {} with `quorate cluster prepare` and `quorate fleet add`",
+            "add {}. On a local cluster, run `quorate cluster grow --dir DIR --nodes {lacking}`. On real machines, use `quorate cluster prepare` and `quorate fleet add`",
             count(*lacking, "node")
         ),
         Remedy::Wait | Remedy::WriteOff { .. } | Remedy::Rebuild { .. } | Remedy::Remove { .. } => {

@@ -5,7 +5,11 @@ use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use crate::executor::until;
 use crate::new_values::serve_relay;
 use quorate_api::pb::{self, reply::Kind, response::Answer};
+use quorate_protocol::{Id, Request};
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::time::Duration;
 
 const ID: &str = r#"id=${line#*'"id":"'}; id=${id%%'"'*}"#;
 
@@ -70,6 +74,29 @@ fn a_long_lived_policy_is_stopped_for_a_line_that_it_passes_over_and_not_for_a_q
     assert_eq!(desk.noted("starts").len(), 1);
     desk.id("quorate decision open treasury never");
     until("it is started again", || desk.noted("starts").len() > 1);
+}
+
+/// Fetches that are never answered stand for those that a slow link has yet to carry.
+#[test]
+fn a_single_run_fetches_only_a_few_decisions_until_its_link_has_carried_some() {
+    static ASKED: Mutex<BTreeSet<Id>> = Mutex::new(BTreeSet::new());
+    let desk = treasury(ONE_NODE);
+    open_many(&desk, 40);
+    let passes = |it: &Request| {
+        let Request::Certificate { id, .. } = it else { return true };
+        ASKED.lock().unwrap().insert(*id);
+        false
+    };
+    let _relay = serve_relay(&desk, "relay.toml", passes, |_| ());
+    let signer = "quorate signer -p bob --once --timeout 1h";
+    let held = Running::start(&desk, &format!("{signer} -c relay.toml -- echo abstain"));
+    until("it fetches", || ASKED.lock().unwrap().len() >= 8);
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(ASKED.lock().unwrap().len(), 8);
+    drop(held);
+
+    let log = desk.ok(&format!("{signer} -- echo approve"));
+    assert_eq!(log.matches("approve").count(), 40, "{log}");
 }
 
 #[test]

@@ -24,11 +24,11 @@ pub trait Evidence {
 
     /// The length of the fleet's ledger.
     fn length(&self) -> u64;
-    /// Its records of recoveries and of operators' acts, in order.
+    /// That ledger's records of recoveries and of operators' acts, in order.
     fn landmarks(&self) -> &[&Record];
-    /// Whether it has this prefix.
+    /// Whether that ledger has this prefix.
     fn is_on_record(&self, head: Head) -> Result<bool, Self::Error>;
-    /// Its first record past this position that is `wanted`.
+    /// That ledger's first record past this position that is `wanted`.
     fn find_after(
         &self,
         position: u64,
@@ -36,7 +36,7 @@ pub trait Evidence {
     ) -> Result<Option<Record>, Self::Error>;
     /// The numbers of the [`Record::Outcomes`] that this generation has added to it.
     fn outcome_records(&self, generation: Tag) -> Result<Range<u64>, Self::Error>;
-    /// The position and the hashes of one of those.
+    /// The position and the hashes of the record of outcomes with this number.
     fn outcome_record(&self, number: u64) -> Result<(u64, Box<[Rung]>), Self::Error>;
     /// Gives [`ShardState::stored_hash`].
     fn own_hash(&self, number: OutcomeNumber) -> Result<Option<OutcomesHash>, Self::Error>;
@@ -90,8 +90,8 @@ impl ShardState {
     }
 
     /// Takes back what the rule by counts has found, if a record of outcomes contradicts it. The fleet's timeline
-    /// has such a record once it has reached level 8, even if the fork was earlier.
-    pub(super) fn check_counts<V: Evidence>(
+    /// has such a record once it has begun to record outcomes, even if the fork was earlier.
+    pub(in crate::state) fn check_counts<V: Evidence>(
         &self,
         evidence: &V,
         counted: Option<Parting>,
@@ -133,7 +133,7 @@ impl ShardState {
             _ if planted!("timelines-run-past-a-record") => false,
             Some(Record::Outcomes(rungs)) => rungs.first().is_some_and(|top| top.0 < outcomes),
             Some(Record::Link(_)) => {
-                self.saved.v8.recording.lacks(outcomes) || ledger.records_outcomes_after(common)
+                self.saved.recording.lacks(outcomes) || ledger.records_outcomes_after(common)
             }
             _ => false,
         })

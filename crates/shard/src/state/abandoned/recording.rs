@@ -17,18 +17,18 @@ use serde::{Deserialize, Serialize};
 /// a 64th of the outcomes between two records. `journal/consensus/proving-the-fork.md` has the price.
 const MOST_RUNGS: usize = 128;
 
-/// Version 8 stores it as it is.
+/// The hashes of outcomes that wait for their record in the ledger. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(in crate::state) struct Recording {
-    /// The last outcome before the log's first entry of version 8.
-    pub(super) before_level_8: OutcomeNumber,
+    /// The last outcome before the log began to record hashes.
+    pub(super) last_unrecordable: OutcomeNumber,
     /// The last outcome that needs no further record.
     through: OutcomeNumber,
     /// The uptime at the last entry before which no outcome needed one.
     since_ms: Millis,
     /// The hashes for the next record, the lowest first.
     rungs: Vec<Rung>,
-    /// Only outcomes whose numbers end in this many zero bits are among them.
+    /// Only outcomes whose numbers end in this many zero bits are among the `rungs`.
     thinned: u32,
 }
 
@@ -57,27 +57,27 @@ impl Recording {
 }
 
 impl ShardState {
-    /// Call this at the log's first entry of version 8.
+    /// Call this once, as the rule `proves_forks` comes into force.
     pub(in crate::state) fn begin_recording(&mut self) {
-        let (before_level_8, since_ms) = (self.ended.last(), self.uptime_ms());
+        let (last_unrecordable, since_ms) = (self.ended.last(), self.uptime_ms());
         // The ladder has all that is still known of the earlier hashes.
-        let mut rungs = self.rungs_through(before_level_8).into_vec();
+        let mut rungs = self.rungs_through(last_unrecordable).into_vec();
         rungs.reverse();
-        self.saved.v8.recording =
-            Recording { before_level_8, since_ms, rungs, ..Recording::default() };
+        self.saved.recording =
+            Recording { last_unrecordable, since_ms, rungs, ..Recording::default() };
     }
 
     /// For how long some outcome has lacked a record, by the uptime of the last entry.
     pub(crate) fn unrecorded_for_ms(&self) -> Option<Millis> {
-        let recording = &self.saved.v8.recording;
-        (self.saved.has_v8_entry && recording.lacks(self.ended.last()))
+        let recording = &self.saved.recording;
+        (self.rules().proves_forks() && recording.lacks(self.ended.last()))
             .then(|| self.uptime_ms().saturating_sub(recording.since_ms))
     }
 
     /// Call this once an entry has set the uptime, and before it ends anything.
     pub(in crate::state) fn time_recording(&mut self) {
-        if self.saved.has_v8_entry && self.unrecorded_for_ms().is_none() {
-            self.saved.v8.recording.since_ms = self.uptime_ms();
+        if self.rules().proves_forks() && self.unrecorded_for_ms().is_none() {
+            self.saved.recording.since_ms = self.uptime_ms();
         }
     }
 
@@ -87,8 +87,8 @@ impl ShardState {
             return;
         }
         let last = self.ended.last();
-        self.saved.v8.recording.since_ms = self.uptime_ms();
-        let mut rungs = self.saved.v8.recording.pass(last);
+        self.saved.recording.since_ms = self.uptime_ms();
+        let mut rungs = self.saved.recording.pass(last);
         rungs.extend(self.hash_through(last).map(|hash| (last, hash)));
         rungs.dedup();
         rungs.retain(|(number, _)| self.has_hashed(*number));
@@ -102,8 +102,8 @@ impl ShardState {
     /// old disks come back once more.
     pub(super) fn record_salvaged_outcomes(&mut self) {
         let hole = self.saved.recovery.continuity.last_hole();
-        let Some((kept, skipped)) = hole.filter(|_| self.saved.has_v8_entry) else { return };
-        let is_kept = self.has_hashed(kept) && !self.saved.v7.abandoned.cuts.hide_outcome(kept);
+        let Some((kept, skipped)) = hole.filter(|_| self.rules().proves_forks()) else { return };
+        let is_kept = self.has_hashed(kept) && !self.saved.abandoned.cuts.hide_outcome(kept);
         // The numbers of a hole keep the hash from before it.
         if let Some(hash) = self.hash_through(skipped).filter(|_| is_kept)
             && !planted!("timelines-forget-a-salvage")

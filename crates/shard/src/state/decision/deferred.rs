@@ -35,7 +35,7 @@ impl Deferred {
         self.of(decision).is_some_and(|it| it.choice_of(seat, false).is_some())
     }
 
-    /// `offset` is the number of entries since the open. Of two copies, the first is kept.
+    /// Defers an approval. `offset` is the number of entries since the open. Of two copies, the first is kept.
     pub fn add(&mut self, decision: Serial, approval: SeatVote, offset: LogIndex) {
         if !self.has(decision, approval.seat) {
             let mut all = self.of(decision).unwrap_or_else(Votes::new);
@@ -54,7 +54,8 @@ impl Deferred {
 }
 
 impl ShardState {
-    /// For a key of the captured epoch. No epoch seats a key that it has revoked.
+    /// Whether a key of the captured epoch has since been revoked, or its committee is held for it. No epoch seats a
+    /// key that it has revoked.
     #[inline]
     fn is_suspect(&self, decision: &Decision, key: &PublicKey) -> bool {
         let live = self.committee(decision.slot).live();
@@ -62,11 +63,11 @@ impl ShardState {
             || self.is_held_for(decision.slot, key) && !planted!("accused-vote-counts-at-once")
     }
 
-    /// Whether it is an approval by a suspect, from level 8.
+    /// Whether it is an approval by a suspect, which the rules defer.
     #[inline]
     pub(in crate::state) fn is_by_a_suspect(&self, decision: &Decision, vote: &Vote) -> bool {
         self.is_suspect(decision, &vote.voter)
-            && self.saved.has_v8_entry
+            && self.rules().defers_approvals_by_suspects()
             && vote.choice == Choice::Approve
             && !planted!("revoked-vote-counts-at-once")
     }
@@ -92,7 +93,7 @@ impl ShardState {
     pub(in crate::state) fn check_not_deferred(&self, vote: &Vote) -> Result<(), Unknown> {
         let is_deferred = |(decision, captured): (&Decision, &Epoch)| {
             let seat = captured.seat_of(&vote.voter);
-            seat.is_some_and(|seat| self.saved.v8.deferred.has(decision.serial, seat))
+            seat.is_some_and(|seat| self.saved.deferred.has(decision.serial, seat))
                 && self.is_suspect(decision, &vote.voter)
         };
         if vote.choice == Choice::Approve
@@ -108,7 +109,7 @@ impl ShardState {
     pub(in crate::state) fn end_at_deadline(&mut self, place: Place) {
         let Decision { serial, opened_at, .. } = self.decisions[place];
         let deferred =
-            self.saved.v8.deferred.of(serial).filter(|_| !planted!("deferred-vote-is-lost"));
+            self.saved.deferred.of(serial).filter(|_| !planted!("deferred-vote-is-lost"));
         for (seat_vote, offset) in deferred.iter().flat_map(Votes::iter) {
             let decision = &self.decisions[place];
             let weight = decision.jury(self.captured_by(decision)).weight_of(seat_vote.seat);

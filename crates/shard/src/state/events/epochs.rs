@@ -25,7 +25,7 @@ impl Held {
 
 #[derive(Default)]
 pub(super) struct HeldEpochs {
-    /// By address, since equal epochs of rival proposals are copies.
+    /// How many events hold each epoch, by its address, since equal epochs of rival proposals are copies.
     holders: HashMap<usize, u32>,
     bytes: u64,
 }

@@ -8,10 +8,10 @@ use super::{EventRecord, Governance};
 use quorate_protocol::reply::Change;
 use serde::{Deserialize, Serialize};
 
-/// Version 8 stores it as it is.
+/// The running hash of a shard's events. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(in crate::state) struct EventHashes {
-    /// The number of the last event before level 8, once that has begun.
+    /// The number of the last event that has no hash, once hashing has begun.
     after: Option<u64>,
     sum: u32,
 }
@@ -21,7 +21,7 @@ impl EventHashes {
         self.after = Some(events);
     }
 
-    /// It is 0 until the first event of level 8.
+    /// The hash of all events so far, which is 0 until the first is hashed.
     pub(super) fn latest(&self) -> u32 {
         self.sum
     }

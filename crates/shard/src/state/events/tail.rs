@@ -37,9 +37,9 @@ impl ShardState {
         self.events.records.iter().rev().take(MOST_EVENTS).take_while(fits).count()
     }
 
-    /// An older checkpoint has none, so events before version 5 are not saved.
+    /// The last events, for a checkpoint. An older checkpoint has none, so none is saved until the rules say so.
     pub(in crate::state) fn save_events(&mut self) -> Tail {
-        let length = if self.saved.has_v5_entry { self.length_of_tail() } else { 0 };
+        let length = if self.rules().saves_events() { self.length_of_tail() } else { 0 };
         let (mut epochs, mut places) = (Vec::new(), BTreeMap::new());
         let mut place = |epoch: &Arc<Epoch>| {
             *places.entry(epoch.hash()).or_insert_with(|| {
@@ -80,7 +80,7 @@ impl ShardState {
         self.events.tail_bytes
     }
 
-    /// The rest of the state is that of the same checkpoint.
+    /// Takes a checkpoint's events. The rest of the state must be that of the same checkpoint.
     pub(in crate::state) fn restore_events(&mut self, tail: Tail) -> Result<(), Unreadable> {
         self.events.clear();
         self.events.tail_bytes = tail.bytes();
@@ -123,7 +123,7 @@ impl ShardState {
             };
             records.push(record);
         }
-        let hashes = self.saved.v8.event_hashes.before_each(self.saved.events, &records);
+        let hashes = self.saved.event_hashes.before_each(self.saved.events, &records);
         records.into_iter().zip(hashes).for_each(|(record, hash)| self.events.push(record, hash));
         self.events.uncharged_bytes = self.events.epochs.bytes();
         Ok(())

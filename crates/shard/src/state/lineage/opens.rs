@@ -15,13 +15,13 @@ use std::collections::VecDeque;
 /// A reader that is further behind lists again whatever had opened after its last outcome.
 const MOST_RECENT: usize = 64;
 
-/// Version 8 stores it as it is.
+/// The running hash of what has opened, and the latest opens. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(in crate::state) struct Opens {
     hash: u32,
-    /// Oldest first.
+    /// The latest opens, oldest first.
     recent: VecDeque<Opened>,
-    /// The earliest date of those since the last outcome.
+    /// The earliest date of what has opened since the last outcome.
     pub(super) since_ms: Option<Millis>,
 }
 
@@ -47,11 +47,11 @@ impl Opens {
 impl ShardState {
     /// A decision or a proposal has opened. Replicas compare the hash, so it may change only with a new level.
     pub(in crate::state) fn note_open(&mut self, slot: Slot, id: &Id) {
-        if !self.saved.has_v8_entry {
+        if !self.rules().hashes_opens() {
             return;
         }
         let (generation, time_ms) = (self.saved.generation, self.saved.time_ms);
-        let Opens { hash, recent, since_ms } = &mut self.saved.v8.opens;
+        let Opens { hash, recent, since_ms } = &mut self.saved.opens;
         if recent.len() == MOST_RECENT {
             recent.pop_front();
         }
@@ -62,21 +62,21 @@ impl ShardState {
         *hash = (hash.rotate_left(5) ^ slot.0).wrapping_mul(0x9e37_79b9).wrapping_add(word);
     }
 
-    /// The hash of all opens. There is none below level 8.
+    /// The hash of all opens. Older rules keep none.
     pub(super) fn hash_of_opens(&self) -> Option<u32> {
-        self.saved.has_v8_entry.then_some(self.saved.v8.opens.hash)
+        self.rules().hashes_opens().then_some(self.saved.opens.hash)
     }
 
     /// For the row of the next outcome: what has opened or will open after the last one is no older than this.
     pub(super) fn take_date_of_opens(&mut self) -> Option<Millis> {
-        let since_ms = self.saved.v8.opens.since_ms.take().unwrap_or(Millis::MAX);
-        self.saved.has_v8_entry.then_some(since_ms.min(self.saved.time_ms))
+        let since_ms = self.saved.opens.since_ms.take().unwrap_or(Millis::MAX);
+        self.rules().hashes_opens().then_some(since_ms.min(self.saved.time_ms))
     }
 
-    /// The same after any outcome, or none if the next one has left memory.
+    /// A date that nothing which opened after this outcome precedes, or `None` if the next outcome has left memory.
     pub(in crate::state) fn date_of_opens_after(&self, number: OutcomeNumber) -> Option<Millis> {
         let next = self.ended.rows_after(number)?.next();
-        let since_ms = next.map_or(self.saved.v8.opens.since_ms, |(_, row)| row.opens_since_ms());
+        let since_ms = next.map_or(self.saved.opens.since_ms, |(_, row)| row.opens_since_ms());
         Some(since_ms.unwrap_or(Millis::MAX))
     }
 }

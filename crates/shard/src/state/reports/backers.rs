@@ -12,7 +12,7 @@ use quorate_protocol::{Epoch, IMPLYING_APPROVERS, Link, Suspect};
 pub(in crate::state) enum Backing {
     /// The members and guardians of the epoch that the proposal would replace.
     Seated,
-    /// The keys that it would add, too. Entries before level 7 are applied so.
+    /// The keys that it would add, too. Old entries are applied so.
     Anyone,
 }
 
@@ -30,7 +30,7 @@ impl Backing {
 }
 
 /// What a link's backers have implied, each with the key that it is about.
-pub(super) fn implied_by(
+pub(in crate::state) fn implied_by(
     link: &Link,
     parent: &Epoch,
     backing: Backing,
@@ -45,6 +45,6 @@ pub(super) fn implied_by(
 
 impl ShardState {
     pub(in crate::state) fn backing(&self) -> Backing {
-        if self.saved.has_v7_entry { Backing::Seated } else { Backing::Anyone }
+        if self.rules().only_seats_imply_reports() { Backing::Seated } else { Backing::Anyone }
     }
 }

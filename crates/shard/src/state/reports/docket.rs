@@ -17,7 +17,7 @@ use std::sync::Arc;
 /// A reporter and a reported key, each in a tree that may be half empty.
 const REPORTER_BYTES: u64 = 160;
 const SUSPECT_BYTES: u64 = 80;
-/// What a report adds to those, without its envelope.
+/// What a report adds to the bytes of its reporter and its key, without its envelope.
 const SIGNED_BYTES: u64 = size_of::<(Arc<Suspect>, Signature)>() as u64;
 const IMPLIED_BYTES: u64 = size_of::<Arc<Suspect>>() as u64;
 
@@ -28,22 +28,22 @@ pub(in crate::state) fn first_report_bytes(keys: usize) -> u64 {
     REPORTER_BYTES + 3 * SUSPECT_BYTES + 2 * SIGNED_BYTES + implied * IMPLIED_BYTES
 }
 
-/// Each key is held once, since every backer of a revocation reports every key that it names.
+/// One committee's reports. Each key is held once, since every backer of a revocation reports every key that it names.
 #[derive(Clone)]
-pub(super) struct Docket {
+pub(in crate::state) struct Docket {
     reports: BTreeMap<PublicKey, Own>,
     suspects: BTreeSet<Arc<Suspect>>,
-    /// That of the last, in the ledger.
+    /// The ledger position of the last report.
     pub position: u64,
     implied: usize,
     signed: usize,
     envelope_bytes: u64,
 }
 
-/// One reporter's. Both are in order, and no key is in both.
+/// One reporter's reports. Both lists are in order, and no key is in both.
 #[derive(Clone, Default)]
 struct Own {
-    /// By a proposal or an approval.
+    /// The reports that a proposal or an approval implies.
     implied: Box<[Arc<Suspect>]>,
     signed: Box<[(Arc<Suspect>, Signature)]>,
 }
@@ -86,7 +86,7 @@ impl Docket {
             + self.envelope_bytes
     }
 
-    /// By reporter, and then by key.
+    /// Every report, by reporter and then by key.
     fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
         self.reports.iter().flat_map(|(by, own)| {
             let implied = own.implied.iter().map(|key| (*by, **key, None));

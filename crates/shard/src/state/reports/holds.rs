@@ -4,13 +4,12 @@
 //! A hold begins in one of four ways. A quorum approves a revocation that has to wait, which
 //! [`unfinished`](super::unfinished) notices. A rotation takes a power from a reported key, and does not
 //! settle the report. [`Command::RecordHolds`](crate::state::Command::RecordHolds) takes over from the
-//! rules that [infer](super::inferred) holds, which run below level 8 and from a restore until proving closes.
-//! Or the search of the [old history](super::old_history) finds a revocation from before level 7.
+//! rules that [infer](ShardState::infers_holds) holds, which run until the upgrade is finished, and from a restore until proving closes.
+//! Or the search of the [old history](crate::state::HistorySearch) finds a revocation that is older than holds.
 
-use crate::state::{Batch, ShardState, Slot};
+use crate::state::{ShardState, Slot};
 use quorate_crypto::PublicKey;
 use quorate_planted::planted;
-use quorate_protocol::fleet::since;
 use quorate_protocol::ledger::{Cause, Hold, Record};
 use quorate_protocol::reply::Revocation;
 use quorate_protocol::{Epoch, MAX_REVOKED, Name, Suspect};
@@ -24,10 +23,10 @@ const MAX_SUBJECTS: usize = MAX_REVOKED;
 const COMMITTEE_BYTES: u64 = 448;
 const SUBJECT_BYTES: u64 = 80;
 
-/// Version 8 stores it as it is.
+/// The holds that stand in the shard's committees. Its fields are a stored layout.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(in crate::state) struct Holds {
-    /// No committee's is empty.
+    /// Each committee's holds, if it has any.
     standing: BTreeMap<Name, Standing>,
     /// Whether no hold is inferred. The ledger says so only once the old history has been searched too.
     are_recorded: bool,
@@ -43,11 +42,11 @@ struct Standing {
 impl ShardState {
     /// Whether each hold is recorded as it begins, so that none is inferred.
     pub fn records_holds(&self) -> bool {
-        self.saved.v8.holds.are_recorded
+        self.saved.holds.are_recorded
     }
 
     fn holds_of(&self, committee: Name) -> Option<&Standing> {
-        self.saved.v8.holds.standing.get(&committee)
+        self.saved.holds.standing.get(&committee)
     }
 
     /// The subjects of a committee's recorded holds.
@@ -58,7 +57,7 @@ impl ShardState {
     /// Whether this key is the subject of a recorded hold. Every approval asks this, and nearly always none stands.
     #[inline]
     pub(in crate::state) fn is_held_for(&self, slot: Slot, key: &PublicKey) -> bool {
-        !self.saved.v8.holds.standing.is_empty()
+        !self.saved.holds.standing.is_empty()
             && self
                 .holds_of(self.live_in(slot).committee())
                 .is_some_and(|it| it.subjects.contains_key(&(*key).into()))
@@ -94,14 +93,14 @@ impl ShardState {
     }
 
     /// The held keys that `next` neither revokes nor pardons. Their reports do not end with their reporters.
-    pub(super) fn held_past(&self, slot: Slot, next: &Epoch) -> BTreeSet<Suspect> {
+    pub(in crate::state) fn held_past(&self, slot: Slot, next: &Epoch) -> BTreeSet<Suspect> {
         let all = self.held_subjects(next.committee()).chain(self.inferred_subjects(slot));
         let settlement = next.settlement();
         all.filter(|it| !settlement.covers(it)).collect()
     }
 
     /// Records a hold for each of `subjects` that has none.
-    pub(super) fn hold(
+    pub(in crate::state) fn hold(
         &mut self,
         slot: Slot,
         subjects: impl IntoIterator<Item = Suspect>,
@@ -130,7 +129,7 @@ impl ShardState {
     fn edit_holds(&mut self, slot: Slot, edit: impl FnOnce(&mut Standing)) {
         let committee = self.live_in(slot).committee();
         let before = self.bytes_of_holds(committee);
-        let all = &mut self.saved.v8.holds.standing;
+        let all = &mut self.saved.holds.standing;
         let mut standing = all.remove(&committee).unwrap_or_default();
         edit(&mut standing);
         all.extend((!standing.subjects.is_empty()).then_some((committee, standing)));
@@ -170,7 +169,7 @@ impl ShardState {
     /// Records every hold that is inferred now, and infers no more. While proving is open, more committees can
     /// come that the backup lacked, so it does nothing until that has closed.
     pub(in crate::state) fn record_holds(&mut self) {
-        if !self.saved.has_v8_entry || self.records_holds() || self.awaits_closing() {
+        if !self.rules().can_record_holds() || self.records_holds() || self.awaits_closing() {
             return;
         }
         // Every replica must append the records in the same order.
@@ -184,16 +183,16 @@ impl ShardState {
             self.hold(slot, is_lost.then_some(Suspect::LOST), Cause::Loss);
             let awaited = self.waiting_revocations(slot).flat_map(|it| it.revoked_keys());
             self.hold(slot, Vec::from_iter(awaited), Cause::Revocation);
-            let cut_short = self.saved.v7.cut_short.remove(&committee);
+            let cut_short = self.saved.cut_short.remove(&committee);
             self.hold(slot, cut_short.into_iter().flatten(), Cause::Earlier);
         }
         self.forget_guesses();
-        self.saved.v8.holds.are_recorded = true;
+        self.saved.holds.are_recorded = true;
         self.say_if_every_hold_is_recorded();
     }
 
     /// From this record on, the witnesses answer for the shard, and a salvage neither guesses nor searches.
-    pub(super) fn say_if_every_hold_is_recorded(&mut self) {
+    pub(in crate::state) fn say_if_every_hold_is_recorded(&mut self) {
         let is_searched = !self.has_history_to_search() || planted!("witnesses-pass-the-search");
         if self.records_holds() && is_searched {
             self.saved.ledger.append(Record::HoldsRecorded(true));
@@ -204,7 +203,7 @@ impl ShardState {
     /// before any node starts, so no read from the witnesses takes the backup's holds for all.
     pub(in crate::state) fn stop_recording_holds(&mut self) {
         if self.records_holds() && !planted!("restore-trusts-the-backups-holds") {
-            self.saved.v8.holds.are_recorded = false;
+            self.saved.holds.are_recorded = false;
             self.saved.ledger.append(Record::HoldsRecorded(false));
         }
     }
@@ -212,15 +211,14 @@ impl ShardState {
     /// After a salvage, the ledger's word replaces the log's. The caller must count the usage afresh.
     pub(super) fn adopt_holds(&mut self, standing: Vec<Hold>, are_recorded: bool) {
         if are_recorded || !standing.is_empty() {
-            // No earlier checkpoint could keep them.
-            self.enter_format(since::RECORDED_HOLDS, &Batch::default());
+            self.enter_format_of_recorded_holds();
         }
         let position = self.saved.ledger.head().length;
         let mut holds = Holds { standing: BTreeMap::new(), are_recorded };
         for hold in standing.iter().filter(|_| !planted!("salvage-forgets-holds")) {
             holds.standing.entry(hold.committee).or_default().add(hold, position);
         }
-        self.saved.v8.holds = holds;
+        self.saved.holds = holds;
     }
 }
 

@@ -27,14 +27,14 @@ impl ProposalState {
 
     /// Whether it is a revocation that has to wait, and has its quorum. The old epoch's is enough, since
     /// the new members may be slow to agree.
-    pub(super) fn is_approved_revocation(&self) -> bool {
+    pub(in crate::state) fn is_approved_revocation(&self) -> bool {
         let tally = self.votes.tally;
         self.delay_ms.is_some()
             && tally.old_weight >= tally.old_needed
             && self.next.is_revocation(&self.parent)
     }
 
-    /// Its suspects, but for one that its nonce only accuses.
+    /// The proposal's suspects, but for one that its nonce only accuses.
     pub(in crate::state) fn revoked_keys(&self) -> Vec<Suspect> {
         let (next, mut keys) = (self.next(), self.suspects());
         let revocations = next.revocations();
@@ -52,10 +52,13 @@ impl ShardState {
         rivals.map(|serial| &*self.saved.proposals[serial]).filter(|it| it.waits_to_revoke())
     }
 
-    /// As an open proposal ends. If it waited to revoke, a key that it only accused is now held too.
+    /// Call this as an open proposal ends. If it waited to revoke, a key that it only accused is now held too.
     pub(in crate::state) fn note_if_cut_short(&mut self, serial: Serial, outcome: Outcome) {
         let proposal = &self.saved.proposals[&serial];
-        if !self.saved.has_v7_entry || outcome == Outcome::Executed || !proposal.waits_to_revoke() {
+        if !self.rules().holds_for_revocations()
+            || outcome == Outcome::Executed
+            || !proposal.waits_to_revoke()
+        {
             return;
         }
         let (slot, mut keys) = (proposal.slot, proposal.suspects());
@@ -75,7 +78,7 @@ impl ShardState {
     /// copied, a fifth completes the quorum, and the copies are put back. That looks like a power cut.
     pub(in crate::state) fn witness_if_revoking(&mut self, serial: Serial, before: Accusers) {
         let proposal = &self.saved.proposals[&serial];
-        if !self.saved.has_v7_entry || proposal.accusers() <= before {
+        if !self.rules().holds_for_revocations() || proposal.accusers() <= before {
             return;
         }
         match self.records_holds() {

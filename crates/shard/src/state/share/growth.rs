@@ -6,13 +6,13 @@
 use crate::state::{LogIndex, ProposalState, Serial, ShardState, Slot};
 use foldhash::HashMap;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Choice, Refusal, Subject, Vote};
+use quorate_protocol::{Choice, Refusal, Vote};
 
 /// The growing proposals that have an approval in flight.
 #[derive(Default)]
 pub(super) struct Approving {
     drafted: Vec<Serial>,
-    /// Each with the entry of its last.
+    /// The proposals with a logged approval, each with the entry of its last.
     logged: HashMap<Serial, LogIndex>,
 }
 
@@ -24,20 +24,24 @@ impl ProposalState {
     pub(super) fn needed(&self) -> u64 {
         *self.needed.get_or_init(|| self.next.needed(&self.parent))
     }
+
+    /// Whether `vote` brings it nearer to taking room.
+    fn is_grown_by(&self, vote: &Vote) -> bool {
+        vote.choice == Choice::Approve
+            && (self.growth() > 0 || self.needed() > 0)
+            && !self.is_waiting()
+    }
 }
 
 impl ShardState {
-    /// The proposal that `vote` brings nearer to taking room, if there is one.
-    fn grown_by(&self, vote: &Vote) -> Option<&ProposalState> {
-        if (vote.subject, vote.choice) != (Subject::Proposal, Choice::Approve) {
-            return None;
+    pub(super) fn check_share_of_vote(
+        &self,
+        grown: &ProposalState,
+        vote: &Vote,
+    ) -> Result<(), Refusal> {
+        if !grown.is_grown_by(vote) {
+            return Ok(());
         }
-        let grows = |it: &ProposalState| it.growth() > 0 || it.needed() > 0;
-        self.proposal_of(vote.committee, &vote.id).filter(|it| grows(it) && !it.is_waiting())
-    }
-
-    pub(super) fn check_share_of_vote(&self, vote: &Vote) -> Result<(), Refusal> {
-        let Some(grown) = self.grown_by(vote) else { return Ok(()) };
         let next = grown.next();
         self.check_set_aside_for_growth(grown.slot, &next)?;
         match grown.growth() {
@@ -49,9 +53,9 @@ impl ShardState {
         }
     }
 
-    /// For a vote that goes into a draft.
-    pub(in crate::state) fn note_approval(&self, vote: &Vote) {
-        if let Some(proposal) = self.grown_by(vote) {
+    /// Notes a vote that goes into a draft, if it may make its committee grow.
+    pub(in crate::state) fn note_approval(&self, proposal: &ProposalState, vote: &Vote) {
+        if proposal.is_grown_by(vote) {
             self.sightings.approving.borrow_mut().drafted.push(self.proposal_serials[&proposal.id]);
         }
     }

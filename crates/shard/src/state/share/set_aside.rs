@@ -14,7 +14,8 @@ use quorate_crypto::{Algorithm, PublicKey};
 use quorate_protocol::{Epoch, Name, Refusal};
 use std::sync::Arc;
 
-/// Of a shard's memory. Slight growth gets one more, and the pool of reports has the last two.
+/// The sixteenths of a shard's memory that may be set aside. Slight growth gets one more, and the pool of reports has
+/// the last two.
 const POOL_SIXTEENTHS: u64 = 13;
 /// The longest envelopes: a path in the largest batch, and what a passkey adds.
 const PATH_BYTES: u64 = 530;
@@ -28,7 +29,8 @@ pub(in crate::state) fn assertion_bytes(key: &PublicKey) -> u64 {
     if key.algorithm() == Algorithm::Passkey { ASSERTION_BYTES } else { 0 }
 }
 
-/// With the epoch itself. Its marks and pardons are left out, so that none needs this room.
+/// The room that is set aside for an epoch, with the epoch itself. Its marks and pardons are left out, so that none
+/// needs this room.
 ///
 /// As much again is withheld from the room for proposals, for its keys' places and the envelopes in its waits.
 pub(in crate::state) fn set_aside_for(epoch: &Epoch) -> u64 {
@@ -58,7 +60,7 @@ impl ShardState {
     pub(super) fn room_for_proposals(&self) -> u64 {
         let whole = self.room.share_bytes;
         let left = || self.left_of(whole, |it| it.set_aside_bytes).max(whole / 8);
-        if self.saved.has_v7_entry { left() } else { whole }
+        if self.rules().sets_room_aside() { left() } else { whole }
     }
 
     /// Whether a wait for `next` fits in what is set aside. It may also settle every report that stands.
@@ -69,7 +71,7 @@ impl ShardState {
         Folded::new(live, next).bytes() <= most
     }
 
-    /// For a new committee. A founder may hold no more than is left.
+    /// Checks that room can be set aside for a new committee. A founder may hold no more than is left.
     pub(in crate::state) fn check_set_aside_for_founding(
         &self,
         genesis: &Epoch,

@@ -1,4 +1,4 @@
-//! The last events, as a checkpoint of version 5 holds them. Each `u32` is a place in `epochs`.
+//! The last events, as a checkpoint holds them. Each `u32` is a place in `epochs`.
 
 use quorate_protocol::reply::{LockView, Outcome};
 use quorate_protocol::stored::V1;
@@ -44,13 +44,11 @@ pub(in crate::state) enum Event {
         outcome: Outcome,
         alarm: Option<RaisedAlarm>,
     },
-    /// Since version 6.
     Report {
         epoch: u32,
         stolen: quorate_crypto::PublicKey,
         reporter: quorate_crypto::PublicKey,
     },
-    /// Since version 7.
     FoldedProposal {
         parent: u32,
         added: Arc<[quorate_crypto::PublicKey]>,

@@ -1,4 +1,4 @@
-//! The [folded](crate::state::folded) proposals, as a checkpoint of version 7 holds them. Each parent is stored once.
+//! The [folded](crate::state::folded) proposals, as a checkpoint holds them. Each parent is stored once.
 
 use crate::state::folded::{Folded, Next};
 use crate::state::proposal_votes::ProposalVotes;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// Those with one parent.
+/// The folded proposals that have one parent.
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::state) struct Siblings {
     slot: Slot,
@@ -35,8 +35,8 @@ struct Stored {
     timer: Option<Timer>,
 }
 
-/// Moves them out of the layout of version 6, which would store each whole.
-pub(super) fn set_apart(saved: &mut Saved) {
+/// Moves them out of the other proposals, each of which is stored whole.
+pub(in crate::state) fn set_apart(saved: &mut Saved) {
     let mut all = BTreeMap::new();
     saved.proposals.retain(|&serial, it| {
         let Some(next) = it.next.folded().cloned() else { return true };
@@ -56,11 +56,11 @@ pub(super) fn set_apart(saved: &mut Saved) {
         });
         false
     });
-    saved.v7.folded = all.into_values().collect();
+    saved.folded = all.into_values().collect();
 }
 
-pub(super) fn put_back(saved: &mut Saved) {
-    for Siblings { slot, parent, proposals } in std::mem::take(&mut saved.v7.folded) {
+pub(in crate::state) fn put_back(saved: &mut Saved) {
+    for Siblings { slot, parent, proposals } in std::mem::take(&mut saved.folded) {
         let committee = saved.committees.get(slot.0 as usize);
         let kept = committee.and_then(|it| it.epochs().find(|it| it.hash() == parent.hash()));
         for Stored { serial, id, outcome, next, request, votes, delay_ms, timer } in proposals {

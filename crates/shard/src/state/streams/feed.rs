@@ -1,12 +1,15 @@
 //! A page of outcomes, in the order of their numbers: promise O.
+//!
+//! `ShardState::answer_feed` finds where the reader's bookmark lies, and whether a gap follows it. The page then takes
+//! its outcomes from one `Source`: memory, the archive, or the unnumbered decisions that release 0.1.0 archived.
 
-use super::inherited::Inherited;
 use super::locate::{Fence, Resumption};
 use super::windows::Shelf;
 use super::{Cache, PAGE_BYTES};
 use crate::state::abandoned::Cuts;
 use crate::state::committee::Present;
 use crate::state::decision::Decision;
+use crate::state::legacy::Inherited;
 use crate::state::lineage::{Continuity, Rung};
 use crate::state::stored::Row;
 use crate::state::{Answering, ArchiveReader, Lookup, OutcomeNumber, ShardState, Slot};
@@ -18,22 +21,22 @@ use std::sync::{Arc, MutexGuard};
 
 /// A few milliseconds of a reader's time, so that one who catches up does not hold up the others.
 const PAGE_ENDINGS: usize = 256;
-/// One who is far behind wants few round trips instead.
+/// The endings on a page from the archive, whose reader is far behind and wants few round trips.
 const ARCHIVED_PAGE_ENDINGS: usize = 1024;
 /// The outcomes that one page may pass over, in memory.
 pub(in crate::state) const MOST_SCANNED: usize = 16_384;
 
 pub(super) struct Page {
-    /// With no endings yet, and its bookmark after whatever `source` holds in memory.
+    /// The reply, with no endings yet, and with its bookmark after whatever `source` holds in memory.
     reply: Outcomes,
     source: Source,
     proofs: bool,
     times: bool,
-    /// It was made behind a barrier, so its live epochs are fresh.
+    /// Whether the page was made behind a barrier, so that its live epochs are fresh.
     gives_clearances: bool,
-    /// Those of its committees that have an unfinished revocation.
+    /// The page's committees that have an unfinished revocation.
     revoking: BTreeSet<Slot>,
-    /// Its reader had no bookmark, so it has missed nothing that the retention took.
+    /// Whether the reader had no bookmark, and so has missed nothing that the retention took.
     is_first: bool,
     /// Where the last salvage's hole ends, if this page takes its reader into a new generation.
     hole_end: Option<OutcomeNumber>,
@@ -55,7 +58,7 @@ enum Source {
 }
 
 #[derive(Clone)]
-pub(super) struct Chosen {
+pub(in crate::state) struct Chosen {
     number: OutcomeNumber,
     decision: Decision,
     live: Arc<Epoch>,
@@ -136,7 +139,7 @@ impl ShardState {
                 wanted: (0..self.saved.committees.len() as u32).map(Slot).map(wanted).collect(),
                 continuity: self.saved.recovery.continuity.clone(),
                 shelf: self.shelf(),
-                cuts: self.saved.v7.abandoned.cuts.clone(),
+                cuts: self.saved.abandoned.cuts.clone(),
             },
         };
         let (shard, bookmark) = (query.shard, Bookmark { number, ..resumed });
@@ -270,7 +273,7 @@ impl Chosen {
             && Clearance::whoever_signed(&self.live, self.decision.epoch).is_none()
     }
 
-    /// It has no clearance if that needs its signers.
+    /// The decision's tally. It has no clearance if that needs its signers.
     fn tally(&self, with_clearance: bool, revoking: &BTreeSet<Slot>) -> Tally {
         let is_due = with_clearance && self.decision.outcome == Outcome::Approved;
         let clearance = Clearance::whoever_signed(&self.live, self.decision.epoch);

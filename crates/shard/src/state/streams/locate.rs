@@ -44,7 +44,7 @@ impl Resumption {
 pub(super) struct Fence {
     tag: Tag,
     generations: Vec<Generation>,
-    /// In the first of them, only from this date on.
+    /// In the first of the generations, that holds only from this date on.
     from_ms: Millis,
 }
 
@@ -61,7 +61,7 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// A bookmark of 0.7.0 has only its generation's number, which a lost generation may have had before.
+    /// An old bookmark has only its generation's number, which a lost generation may have had before.
     /// One that was made from a bare cursor has no term, and no date of the shard's.
     fn find(&self, tag: Tag) -> Option<usize> {
         let Bookmark { generation, term, time_ms, .. } = *self.bookmark;
@@ -118,7 +118,7 @@ impl ShardState {
         Resumption { unless, ..if through < believed.number { back_to(through) } else { believed } }
     }
 
-    /// For a reader that shares no outcome after `most`. Also returns the last row that it knows.
+    /// How the feed goes on for a reader that shares no outcome after `most`. Also returns the last row that it knows.
     fn resume_within(&self, bookmark: &Bookmark, most: OutcomeNumber) -> (Resumption, usize) {
         let (search, trail) = (Search { state: self, bookmark }, &bookmark.trail);
         let fork = search.fork();
@@ -137,7 +137,9 @@ impl ShardState {
         let present = self.lineage().len() - 1;
         let fence = match trail.start.filter(|_| start.is_none()) {
             // This branch of the start's own generation may be the older one too.
-            Some(lost) if self.saved.has_v7_entry && find(lost.tag) == Some(present) => {
+            Some(lost)
+                if self.rules().fences_within_a_generation() && find(lost.tag) == Some(present) =>
+            {
                 Some((present, self.saved.time_ms + 1))
             }
             Some(_) => Some((present, 0)),
@@ -178,11 +180,11 @@ impl ShardState {
 
     /// Where the opens begin that a reader may lack, whatever its date. It shares the outcomes `through` that one.
     fn unproved(&self, bookmark: &Bookmark, through: OutcomeNumber) -> Option<Unproved> {
-        // A client of 0.9.0 keeps no hash of opens.
+        // An older client keeps no hash of opens.
         let hash = bookmark.trail.opens.filter(|_| !planted!("list-believes-its-date"))?;
         let row = self.row(Search { state: self, bookmark }.fork()?.at);
         let after = self.saved.recovery.continuity.past_holes(through);
-        let from_ms = match self.saved.v8.opens.passed_by(hash, row.number) {
+        let from_ms = match self.saved.opens.passed_by(hash, row.number) {
             None if after < row.inherited => Some(row.first_ms),
             None => self.date_of_opens_after(after),
             exact => exact,
@@ -212,7 +214,7 @@ impl ShardState {
 
 /// The first opens, in the last generation of both, that no hash proves a reader to have passed.
 struct Unproved {
-    /// Their date, unless only the archive has it, in the row that follows the outcome `after`.
+    /// The date of those opens, unless only the archive has it, in the row that follows the outcome `after`.
     from_ms: Option<Millis>,
     after: OutcomeNumber,
     /// That generation's first date.

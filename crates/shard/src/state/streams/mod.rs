@@ -6,12 +6,11 @@
 
 mod feed;
 mod inbox;
-mod inherited;
 mod locate;
 mod recent;
 mod windows;
 
-pub(super) use feed::MOST_SCANNED;
+pub(super) use feed::{Chosen, MOST_SCANNED};
 pub(super) use recent::Recent;
 
 use super::certificate::Evidence;
@@ -92,7 +91,7 @@ impl Unfinished {
         }
     }
 
-    /// Those whose old epochs it may need.
+    /// The committees whose old epochs the page may need.
     pub fn committees(&self) -> Vec<Name> {
         match &self.page {
             Page::Feed(page) => page.committees(),
@@ -149,7 +148,7 @@ impl ShardState {
             marks_holds: false,
             clearance_position: 0,
             recall: self.recall(),
-            cuts: self.saved.v7.abandoned.cuts.clone(),
+            cuts: self.saved.abandoned.cuts.clone(),
             search: Search::Stream(Unfinished { cache: self.streams.cache.clone(), page }),
             reveals: reveals.max(generation_position),
             generation_position,

@@ -60,7 +60,7 @@ impl ShardState {
             newest: self.saved.ledger.marks.as_ref().map_or(0, |it| it.entry.index),
             dropped_ms: (self.forgotten_before() > 0)
                 .then_some(self.saved.retention.forgotten.submit_by_ms),
-            archived_before: self.saved.v7.archived_before.clone(),
+            archived_before: self.saved.archived_before.clone(),
         }
     }
 }
@@ -93,8 +93,8 @@ pub(super) struct Window {
 }
 
 impl Window {
-    /// Of the first part after the index `after` that holds an outcome. It wants the first of `kept`,
-    /// and takes none past the last, which this replica may not have archived yet.
+    /// Reads the first part after the index `after` that holds an outcome. It wants the first of `kept`, and takes none
+    /// past the last, which this replica may not have archived yet.
     fn read(
         archive: &impl ArchiveReader,
         mut after: LogIndex,
@@ -135,7 +135,7 @@ impl Window {
         &self.starts[self.starts.partition_point(|(each, _)| *each < number)..]
     }
 
-    /// Its least outcome that is not below `number`.
+    /// The window's least outcome that is not below `number`.
     pub fn first_from(&self, number: OutcomeNumber) -> Option<OutcomeNumber> {
         self.starts_from(number).first().map(|(first, _)| *first)
     }

@@ -285,12 +285,14 @@ fn a_request_that_both_timelines_approve_under_rival_epochs_is_not_from_before_t
     let witness = script.others(&shard)[0];
     let common = script.approved(witness);
     let both = script.sign_open(witness, 10 * MINUTE_MS);
+    // Both are proposed before the fork, or the hash of opens would tell the timelines apart.
+    let rivals = [1, 2].map(|mark| script.propose(witness, |it| it.max_life_ms -= mark));
     script.world.sleep(2000);
     let (memories, first_epoch) = (script.snapshots(), script.epoch.clone());
-    let [disks, _] = [1, 2].map(|mark| {
+    let [disks, _] = rivals.map(|rival| {
         script.resume_all(&memories);
         script.epoch = first_epoch.clone();
-        script.rotate_apart(witness, mark);
+        script.execute(witness, rival.vote(Choice::Approve));
         assert_eq!(script.send(witness, both.request.clone()), Ok(Outcome::Open));
         let key = crate::script::signer(&script.epoch);
         let vote = Vote::sign(Subject::Decision, &script.epoch, both.id, Choice::Approve, key);

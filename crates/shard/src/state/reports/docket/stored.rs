@@ -1,4 +1,4 @@
-//! A docket as version 6 stores it.
+//! A docket as a checkpoint stores it.
 
 use super::Docket;
 use quorate_crypto::{PublicKey, Signature};

@@ -28,7 +28,7 @@ pub(super) struct Plan {
 }
 
 pub(super) struct PlannedStretch {
-    /// Each with what is owed before it is told.
+    /// The lines, each with what is owed before it is told.
     pub lines: Vec<(Owed, Line)>,
     pub rest: Owed,
 }
@@ -106,7 +106,8 @@ impl<'a> Lists<'a> {
         Ok((lines, None))
     }
 
-    /// Each with its position in the ledger. Their proposals stay in the state for as long.
+    /// The epochs that may not be witnessed, each with its position in the ledger. Their proposals stay in the state
+    /// for as long.
     fn unwitnessed_epochs(&self) -> HashMap<Hash, u64> {
         let epochs =
             self.state.saved.ledger.tail.iter().filter_map(|(head, record)| match record {
@@ -136,7 +137,8 @@ impl<'a> Lists<'a> {
         }
     }
 
-    /// These will come as news, and may be older than the streams. So those are owed the live epoch instead.
+    /// Withheld rotations will come as news, and may be older than the streams. So the streams are owed the live epoch
+    /// instead.
     fn withheld_rotations(&mut self, keys: &Keys, lines: &mut Vec<Line>) -> Result<(), Refusal> {
         let (state, withheld) = (self.state, self.withholding.withheld());
         let Some(sequence) = withheld.iter().map(|it| it.after).min() else { return Ok(()) };

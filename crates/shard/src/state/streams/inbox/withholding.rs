@@ -8,7 +8,7 @@ use quorate_protocol::Name;
 use quorate_protocol::stream::Withheld;
 use std::collections::BTreeMap;
 
-/// For one page. Events are named by their sequence.
+/// What one page keeps back. Events are named by their sequence.
 pub(super) struct Withholding {
     /// The page may reveal this much of the ledger.
     limit: u64,
@@ -53,7 +53,7 @@ impl Withholding {
         self.told
     }
 
-    /// The same for a list, which shows the present and so must not overtake the news.
+    /// Like `lets_pass`, for a list, which shows the present and so must not overtake the news.
     pub fn lets_list(&mut self, committee: Name, reveals: u64) -> bool {
         !self.behind.contains_key(&committee) && self.lets_pass(committee, self.told, reveals)
     }

@@ -1,0 +1,38 @@
+//! Today's gate goes on from the record and the token of each release. See `../fixtures/README.md`.
+
+use crate::desk::Desk;
+use crate::rig::{await_line, start, until, with_tools};
+use serde_json::Value;
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v8-users/files.tar.xz");
+const QUORATE: &str = "QUORATE_HOME=home QUORATE_CLUSTER=net/cluster.toml quorate";
+
+#[test]
+fn the_gate_still_vouches_for_what_it_paid_and_for_what_was_stopped() {
+    let desk = Desk::new();
+    desk.ok(&format!("tar xJf '{FIXTURE}' --no-same-owner"));
+    desk.ok("echo \"directories.tokendir = $PWD/tokens\" > softhsm2.conf");
+    desk.ok("quorate cluster restore --from backup --dir net --shelf $PWD/shelf.toml");
+    desk.ok("quorate cluster up --dir net");
+    desk.json(&format!("{QUORATE} fleet close-proving -k operator.key --timeout 60s"));
+    assert!(desk.ok(&with_tools("quorate-gate accounts")).starts_with("hot 0x"));
+
+    let _anvil = start(&desk, "anvil", "anvil --port 0");
+    let rpc = await_line(&desk, "anvil", "Listening on ");
+    let _gate = start(&desk, "gate", "quorate-gate run");
+    await_line(&desk, "gate", "listens at ");
+    let options = format!("--gate gate.sock --rpc http://{rpc} --policies policies");
+    let _relay =
+        start(&desk, "relay", &format!("env {QUORATE} relay {options} --listen 127.0.0.1:0"));
+    let relay = await_line(&desk, "relay", "metrics are at ");
+
+    // This chain is new, and has neither the transaction nor the funds for it.
+    let recorded: Value = desk.read("payment.json").parse().unwrap();
+    let transaction = recorded["voucher"]["transaction"]["hash"].as_str().unwrap();
+    for (reference, words) in [("paid", transaction), ("stopped", "bob stopped it")] {
+        until(words, || {
+            let (_, said) = desk.run(&format!("{QUORATE} payment hot {reference} --relay {relay}"));
+            said.contains(words).then_some(()).ok_or(said)
+        });
+    }
+}
