@@ -40,7 +40,7 @@ fn no_backup_replaces_the_way_back_to_the_last_release() {
     sh(r#""$new" fleet backup --out backup; "$old" fleet backup --verify backup"#);
 
     sh(r#""$new" fleet finish-upgrade -k fleet/operator.key -y"#);
-    sh("timeout 120 sh -c 'until grep -q quorate/8 nodes/0/data/owner; do sleep 0.1; done'");
+    sh("timeout 120 sh -c 'until grep -q quorate/9 nodes/0/data/owner; do sleep 0.1; done'");
     let said = sh(r#""$new" fleet backup --out backup 2>&1 || true"#);
     assert!(said.contains("the way back"), "{said}");
     sh(r#""$old" cluster restore --from backup --dir restored"#);

@@ -1,8 +1,8 @@
 //! A quick, fixed share of the seeds. The `seeds` example runs any number.
 
 use quorate_sim::{
-    FIRST_SEED_WITH_A_SHELF, FIRST_SEED_WITH_TRAPS, Losses, Theme, kinds_of_fault, scenario_of,
-    simulate, simulate_all, theme_of,
+    FIRST_SEED_FROM_LEVEL_8, FIRST_SEED_WITH_A_SHELF, FIRST_SEED_WITH_TRAPS, Losses, Theme,
+    kinds_of_fault, scenario_of, simulate, simulate_all, theme_of,
 };
 
 /// What these seeds must meet, or the checker has had nothing to judge.
@@ -103,5 +103,16 @@ fn seeds_with_traps_pass_and_meet_each_several_times() {
 fn a_seed_replays_exactly() {
     for seed in (0..10).chain((FIRST_SEED_WITH_TRAPS..).take(4)) {
         assert_eq!(simulate(seed), simulate(seed));
+    }
+}
+
+#[test]
+fn seeds_that_upgrade_from_level_8_pass_and_finish_it() {
+    let (mut finished, mut seeds) = (0, FIRST_SEED_FROM_LEVEL_8..);
+    while finished < 3 {
+        assert!(seeds.start < FIRST_SEED_FROM_LEVEL_8 + LAST_SEED, "too few finished it");
+        let (more, failed) = simulate_all(seeds.by_ref().take(MORE_AT_ONCE), 3);
+        assert_eq!(failed, [0; 0], "these seeds failed");
+        finished += more.get("upgrades", "finished_from_8");
     }
 }

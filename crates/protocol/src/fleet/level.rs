@@ -1,13 +1,13 @@
 //! A *level* names what nodes send, store and compute: the peer protocol, the data format and the rules.
 //!
-//! A release that changes any of them speaks two levels. It keeps to the lower until the fleet committee
+//! A release that changes any of them speaks a new level. It keeps to the fleet's until the fleet committee
 //! [raises](super::Order::RaiseLevel) the fleet's, so until then it runs beside the release before it, and
 //! can give its disk back to that one.
 
 /// It is also the first byte of a frame, of an entry's data and of a checkpoint.
 pub type Level = u8;
 
-/// The level of the release before this one, and the lowest at which a node runs.
+/// The lowest level at which a node runs, which is the lowest of the release before this one too.
 ///
 /// Data of every lower level can still be read, once an operator has migrated its directory.
 pub const OLDEST_LEVEL: Level = 7;
@@ -15,7 +15,7 @@ pub const OLDEST_LEVEL: Level = 7;
 /// The level of this release, at which a new network is founded.
 ///
 /// Never compare a fleet's level with it to decide a rule, since the next release raises it. Use [`since`].
-pub const LEVEL: Level = 8;
+pub const LEVEL: Level = 9;
 
 /// Stands in for the next release's level, and changes a frame, an entry and a checkpoint. No release
 /// will have this number, so none takes such data for its own.

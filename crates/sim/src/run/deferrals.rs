@@ -6,7 +6,7 @@ use super::loner::{Loner, is_approval, is_execution};
 use super::sleepers::group_of;
 use super::{PATIENCE_MS, Run};
 use crate::{World, operator, pick};
-use quorate_protocol::fleet::LEVEL;
+use quorate_protocol::fleet::since;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
     Approved, Choice, Clearance, Config, Failure, NodeId, Refusal, Reply, Request, ShardId,
@@ -23,7 +23,7 @@ impl Run {
         let network = self.await_health().network;
         let nodes = Vec::from_iter(network.nodes.iter().map(|it| it.id));
         let world = &mut self.world;
-        if nodes.iter().any(|id| world.machine(*id).level < LEVEL) {
+        if nodes.iter().any(|id| world.machine(*id).level < since::DEFERRED_APPROVALS) {
             return;
         }
         world.machines.iter_mut().for_each(|machine| machine.clock_error_ms = 0);

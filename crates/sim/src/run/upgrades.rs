@@ -31,6 +31,9 @@ impl Run {
                 if has_risen { "finished" } else { "open" },
                 1,
             );
+            if has_risen && self.world.scenario.first_level == 8 {
+                self.load.client.summary.add("upgrades", "finished_from_8", 1);
+            }
         }
     }
 }

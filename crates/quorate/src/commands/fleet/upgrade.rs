@@ -7,7 +7,7 @@ use crate::session::Session;
 use anyhow::Result;
 use quorate_client::words::{count, list};
 use quorate_cluster::{Health, Upgrade};
-use quorate_protocol::fleet::Order;
+use quorate_protocol::fleet::{Order, since};
 use quorate_protocol::reply::{CommitteeView, Revocation};
 use quorate_protocol::{Epoch, Name};
 use quorate_session::Task;
@@ -19,6 +19,9 @@ pub async fn finish(session: &Session, how: &How) -> Result<()> {
     let raise = health.upgrade.iter().map(|it| Order::RaiseLevel { level: it.level });
     let orders = session.fleet().while_ailing(&fleet, raise.collect())?;
     match health.upgrade {
+        Some(_) if health.level >= since::RECORDED_HOLDS.into() => {
+            give(session, orders, "", how).await
+        }
         Some(_) => give(session, orders, &warning_of_holds(session).await?, how).await,
         None => session.print(&serde_json::json!({"results": []}), || {
             format!(

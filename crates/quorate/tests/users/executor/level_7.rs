@@ -35,7 +35,7 @@ impl Desk {
         for claim in ["owner", "owner.copy"].map(|it| format!("{dir}/nodes/0/data/{it}")) {
             if let Ok(text) = std::fs::read_to_string(self.path(&claim)) {
                 let first = text.lines().next().unwrap();
-                self.write(&claim, first.replace("quorate/8", "quorate/7") + "\n");
+                self.write(&claim, first.replace("quorate/9", "quorate/7") + "\n");
             }
         }
         self.ok(&format!("quorate cluster up --dir {dir}"));
@@ -82,7 +82,7 @@ fn the_last_order_of_an_upgrade_names_the_committees_that_are_held_and_they_stay
     let said = desk.exits(9, &format!("echo n | {finish}"), "`committee show` names: treasury\n");
     assert!(said.contains("the 2 committees") && !said.contains("spared"), "{said}");
     desk.json(&finish);
-    desk.ok("timeout 120 sh -c 'until grep -q quorate/8 restored/nodes/0/data/owner; do sleep 0.1; done'");
+    desk.ok("timeout 120 sh -c 'until grep -q quorate/9 restored/nodes/0/data/owner; do sleep 0.1; done'");
     let hold =
         |name| desk.json(&format!("quorate committee show {name} {RESTORED}"))["revocation"].take();
     assert_eq!([hold("treasury"), hold("spared")], ["lost".into(), serde_json::Value::Null]);

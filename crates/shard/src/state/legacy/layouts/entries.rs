@@ -54,7 +54,7 @@ impl<'a> Logged<'a> {
             1 => return v1::decode_batch(body).map(Self::First),
             2 => v2::decode_batch(body)?,
             3..=5 => decode_body(body)?,
-            6..=8 => decode_with_head(body)?,
+            6..=FORMAT => decode_with_head(body)?,
             TRIAL_LEVEL => decode_trial(body)?,
             newer => return Err(Unreadable::Newer(newer)),
         };
@@ -73,7 +73,7 @@ pub fn commands_in(data: &[u8]) -> Result<Vec<Command>, Unreadable> {
 /// Whether the data of a log entry says that it has an enactment for a [precheck](crate::state::prechecks).
 /// This reads only the hint.
 pub(in crate::state) fn asks_for_precheck(data: &[u8]) -> bool {
-    matches!(data, [6..=8, body @ ..] if postcard::from_bytes(body) == Ok(PRECHECK))
+    matches!(data, [6..=FORMAT, body @ ..] if postcard::from_bytes(body) == Ok(PRECHECK))
 }
 
 /// Whether it says that it has signatures that every replica checks, which an
