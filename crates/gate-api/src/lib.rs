@@ -67,7 +67,7 @@ pub struct Act {
     /// Decisions to vote on or to pay. One is paid only if it comes with an offer.
     pub decisions: Vec<(Certificate, Option<Offer>)>,
     /// Payments to sign again with a higher fee, by their references.
-    pub raises: Vec<(Reference, Fees)>,
+    pub raises: Vec<(Reference, Bid)>,
 }
 
 /// The relay's word that an approval can be sent now.
@@ -77,9 +77,22 @@ pub struct Offer {
     /// The chain that the relay reaches.
     pub chain: u64,
     /// The gate lowers them to its cap.
-    pub fees: Fees,
+    pub fees: Bid,
     /// The account's next nonce. Only a gate that has replaced a lost record reads it, and only once.
     pub nonce: u64,
+}
+
+/// The prices that the relay asks for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bid {
+    /// As in [`Fees`].
+    pub most: Units,
+    /// As in [`Fees`].
+    pub tip: Units,
+    /// What a rollup charges for a transaction apart from its gas, in wei. The gate leaves room for it in the cap.
+    #[serde(default)]
+    pub data_fee: Units,
 }
 
 /// The prices of a transaction of EIP-1559, in wei for each unit of gas.
@@ -167,6 +180,13 @@ pub struct Cost {
     pub max_fee: Units,
 }
 
+impl Cost {
+    /// The highest price of gas at which the whole fee is within the cap.
+    pub fn top_price(&self, data_fee: Units) -> Units {
+        self.max_fee.saturating_sub(data_fee) / Units::from(self.gas)
+    }
+}
+
 /// What the gate does about one decision or raise.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -214,12 +234,12 @@ pub struct Payment {
     pub cost: Cost,
     /// The account's nonce.
     pub nonce: u64,
-    /// At least one, and each with a higher fee than the one before.
+    /// At least one, oldest first. Each has a higher price than the one before, or another limit of gas.
     pub transactions: Vec<Transaction>,
 }
 
 impl Payment {
-    /// The transaction with the highest fee.
+    /// The transaction that was signed last, which `cost` describes.
     pub fn newest(&self) -> &Transaction {
         self.transactions.last().expect("a payment has a transaction")
     }

@@ -9,7 +9,8 @@
 //! |---|---|
 //! | `gate` | Answers requests, and lets no signature out before the record has it |
 //! | `vault` | One vault's verified chain, its policies and its waits |
-//! | `rules` | When the gate votes, pays, raises a fee, or gives a reference up |
+//! | `rules` | When the gate votes, pays, or gives a reference up |
+//! | `fees` | The prices of a transaction, and when the gate signs a payment again |
 //! | `windows` | Limits over time |
 //! | `record` | What survives a restart, in one SQLite file |
 //! | `ethereum` | The bytes of a transaction |
@@ -24,6 +25,7 @@
 
 mod clock;
 mod ethereum;
+mod fees;
 mod gate;
 mod pkcs11;
 mod record;

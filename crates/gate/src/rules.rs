@@ -1,4 +1,4 @@
-//! When the gate votes, pays, raises a fee, or gives a reference up.
+//! When the gate votes, pays, or gives a reference up.
 //!
 //! It rejects only for what follows from the open and the policy that the decision captured. Those never
 //! change, so it cannot sign both ways after a rollback. For a limit, a hold or the live policy it stays silent.
@@ -6,17 +6,17 @@
 //! It pays only a decision that its own record says it approved. It checks everything again before it signs,
 //! since a vote never lapses, and a thief can keep one for days.
 
-use crate::gate::{Gate, survivable};
+use crate::gate::Gate;
 use crate::vault::{Clear, Life, Vault};
 use crate::windows::Charges;
-use crate::{Stop, address_of, ethereum, refused, require};
+use crate::{Stop, address_of, ethereum, fees, refused, require};
 use anyhow::Result;
 use quorate_client_core::VerifiedCertificate;
 use quorate_crypto::{Reason, Signature};
 use quorate_gate_api::{Cost, Fate, Fees, Landing, Offer, Payment, Transaction, Verdict, Voucher};
 use quorate_keys::Signer;
 use quorate_planted::planted;
-use quorate_policy::{Allowed, Movement, Policy, Transfer, Units};
+use quorate_policy::{Allowed, Policy, Transfer};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Endorsement, Id, Millis, Name, Payload, Reference, Subject, Vote};
@@ -93,70 +93,8 @@ impl Gate {
         self.pay(&case, reference, offer, clear.clone().map_err(refused)?)
     }
 
-    /// Signs a payment again, with the same nonce and a higher fee. Only the fee comes from the relay.
-    pub(crate) fn raise(
-        &mut self,
-        vault: Name,
-        reference: &Reference,
-        fees: Fees,
-        clear: &Result<Clear, String>,
-    ) -> Result<Verdict, Stop> {
-        let clear = clear.clone().map_err(refused)?;
-        let Some(Fate::Signed(mut payment)) = self.fate(vault, reference)? else {
-            return Err(refused("the gate has signed no payment for that reference"));
-        };
-        let dearer = survivable(self.dearer(vault, payment.cost, fees))?;
-        payment.cost = dearer.as_ref().map_or(payment.cost, |(cost, _)| *cost);
-        let (old, new) = (payment.newest().fees, capped(fees, payment.cost));
-        // Nodes take no smaller step, and it bounds how many transactions one payment can have. They take no
-        // higher tip at the same price either, and signing such tips would only give the whole cap to a block's builder.
-        let rises = |old: Units, new: Units| new > old + old / 10;
-        require!(
-            new.most > old.most
-                && new.tip >= old.tip
-                && (rises(old.most, new.most) || rises(old.tip, new.tip)),
-            "its fee cannot rise by a tenth, since {}",
-            dearer.as_ref().err().map_or("the live policy's `max_fee` is too low", String::as_str)
-        );
-        let voucher = &payment.newest().voucher;
-        let signer = self.signer_of(&voucher.gate.key).unwrap_or_else(|| self.signers[0].clone());
-        let transaction = self.sign(vault, &*signer, &payment, new, clear)?;
-        payment.transactions.push(transaction);
-        if let Ok((_, charges)) = dearer
-            && !planted!("gate-raises-a-cap-for-free")
-        {
-            charges.charge(&self.context)?;
-        }
-        let fate = Fate::Signed(payment);
-        self.context.record.raise(self.vaults[&vault].key.genesis, reference, &fate)?;
-        Ok(Verdict::Sealed(fate.into()))
-    }
-
-    /// A payment's cost with the live policy's higher `max_fee`, and what the difference adds to the windows. It
-    /// refuses unless `fees` need that. Without it, dear gas would hold up all of a vault's later nonces, whatever
-    /// its members voted.
-    fn dearer(&self, vault: Name, cost: Cost, fees: Fees) -> Result<(Cost, Charges), Stop> {
-        require!(capped(fees, cost).most < fees.most, "the relay asks for too little");
-        let vault = &self.vaults[&vault];
-        let live = vault.live_policy()?;
-        require!(
-            live.chain() == cost.movement.chain && live.max_fee() > cost.max_fee,
-            "the live policy has no higher `max_fee` on its chain"
-        );
-        let difference = Cost {
-            movement: Movement { token: None, units: 0, ..cost.movement },
-            max_fee: live.max_fee() - cost.max_fee,
-            ..cost
-        };
-        let charges = Charges::new(vault.key.genesis, difference, &[&live]);
-        if !planted!("gate-raises-a-cap-past-a-limit") {
-            charges.check(&live, &self.reserved(None), &self.context)?;
-        }
-        Ok((Cost { max_fee: live.max_fee(), ..cost }, charges))
-    }
-
     /// What the promises of all vaults reserve, apart from that of one decision.
-    fn reserved(&self, except: Option<Id>) -> Vec<&Charges> {
+    pub(crate) fn reserved(&self, except: Option<Id>) -> Vec<&Charges> {
         let promises = self.vaults.values().flat_map(|it| it.promises.values());
         let others = promises
             .filter(|it| Some(it.id) != except && !self.context.clock.is_past(it.deadline_ms));
@@ -260,7 +198,7 @@ impl Gate {
             transactions: Vec::new(),
         };
         let transaction =
-            self.sign(case.vault, &*case.signer, &payment, capped(offer.fees, cost), clear)?;
+            self.sign(case.vault, &*case.signer, &payment, fees::first(offer.fees, cost), clear)?;
         payment.transactions.push(transaction);
         terms.charges.charge(&self.context)?;
         Ok(self.seal(case.vault, reference, Fate::Signed(payment))?)
@@ -296,7 +234,7 @@ impl Gate {
     }
 
     /// The only place where an asset key is used.
-    fn sign(
+    pub(crate) fn sign(
         &self,
         vault: Name,
         signer: &dyn Signer,
@@ -333,7 +271,7 @@ impl Gate {
         Ok(Voucher { genesis, reference: reference.clone(), id, transaction, gate })
     }
 
-    fn fate(&self, vault: Name, reference: &Reference) -> Result<Option<Fate>> {
+    pub(crate) fn fate(&self, vault: Name, reference: &Reference) -> Result<Option<Fate>> {
         let fate = self.context.record.fate(self.vaults[&vault].key.genesis, reference)?;
         Ok(fate.filter(|_| !planted!("gate-forgets-references")))
     }
@@ -416,15 +354,4 @@ fn cast(case: &Case, choice: Choice, why: Option<&str>) -> Result<Verdict> {
         }
     };
     Ok(Verdict::Vote(vote.into()))
-}
-
-/// The relay's prices, lowered so that the whole fee is within the cap.
-fn capped(fees: Fees, cost: Cost) -> Fees {
-    let cap = if planted!("gate-has-no-cap-on-fees") {
-        Units::MAX / 2
-    } else {
-        cost.max_fee / Units::from(cost.gas)
-    };
-    let most = fees.most.min(cap);
-    Fees { most, tip: fees.tip.min(most) }
 }

@@ -1,19 +1,22 @@
 //! Shows the gate the decisions of a vault when it may have something to do, and casts its votes.
 
-use crate::ethereum::Market;
-use crate::gate::ask;
-use crate::relay::{Event, Lane, Pace};
+use crate::lane::Lane;
+use crate::offering::{Offers, offers};
+use crate::relay::{Event, Pace};
+use crate::sending::Books;
 use crate::status::BEFORE_THE_RECORD;
 use anyhow::Result;
 use futures_util::future::join_all;
-use quorate_gate_api::{Cost, Fate, MAX_BATCH, Offer, Owed, Request, Verdict};
-use quorate_policy::{Address, Units};
+use quorate_gate_api::{Fate, MAX_BATCH, Offer, Owed, Verdict};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Outcome, Tally};
-use quorate_protocol::{Choice, Failure, Id, Reference, Topic, Vote};
-use std::collections::{BTreeMap, btree_map::Entry};
+use quorate_protocol::{Choice, Failure, Id, Name, Reference, Topic, Vote};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 
 /// How soon a decision that the gate holds is shown again.
 const HELD: Duration = Duration::from_secs(1);
@@ -21,6 +24,12 @@ const HELD: Duration = Duration::from_secs(1);
 const WAITING: Duration = Duration::from_secs(5);
 /// The same for one that is not the gate's, or whose certificate the cluster has lost.
 const HOPELESS: Duration = Duration::from_secs(60);
+/// How long a round waits for offers.
+const OFFER_PATIENCE: Duration = Duration::from_millis(400);
+/// An offer that has lain unused for longer has old prices.
+const OFFER_LIFE: Duration = Duration::from_secs(10);
+/// The certificates of one request, in JSON. The gate must read them within the second that a read is good for.
+const BATCH_BYTES: usize = 1 << 20;
 
 /// A certificate, with an offer if its transfer can be sent now.
 pub(crate) type Shown = (Certificate, Option<Offer>);
@@ -37,6 +46,9 @@ pub(crate) struct Tracked {
     /// Its count, while it is open.
     open: Option<Tally>,
     is_owed: bool,
+    opener: Option<Name>,
+    /// When it was first seen, or last tried.
+    queued: Instant,
     /// Nothing, until it has been shown as it stands now.
     next_look: Option<Instant>,
 }
@@ -53,38 +65,84 @@ impl Tracked {
     }
 }
 
-/// What an account can still spend, once the transactions that are on their way are mined.
-struct Purse {
-    market: Market,
-    nonce: u64,
-    committed: Vec<Cost>,
-    balances: BTreeMap<Option<Address>, Units>,
+/// What the task that shows a vault's decisions remembers. It never awaits the Ethereum node for long.
+pub(crate) struct Decider {
+    lane: Arc<Lane>,
+    pub tracked: BTreeMap<Id, Tracked>,
+    /// Offers that are being made, and when they were ready. No others are made until these are used or dropped,
+    /// so no funds are offered twice.
+    asking: JoinSet<(Offers, Instant)>,
 }
 
-impl Lane {
+impl Decider {
+    pub fn new(lane: Arc<Lane>) -> Self {
+        Self { lane, tracked: BTreeMap::new(), asking: JoinSet::new() }
+    }
+
     /// One round of showing.
-    pub(crate) async fn decide(&mut self) -> Result<Pace> {
-        let (relay, vault) = (self.relay.clone(), self.account.vault);
-        let owed = relay.standing(vault, self.chain).await?.owed;
+    pub async fn round(&mut self) -> Result<Pace> {
+        let lane = self.lane.clone();
+        let owed = lane.relay.standing(lane.account.vault, lane.chain).await?.owed;
         self.track(&owed).await?;
+        let late = self.asking.try_join_next().transpose()?;
+        let mut offers =
+            late.filter(|(_, at)| at.elapsed() < OFFER_LIFE).map(|it| it.0).unwrap_or_default();
+        let mut due = self.due(&offers);
+        let mut pace = match (due.len() > MAX_BATCH, self.tracked.is_empty()) {
+            (true, _) => Pace::AtOnce,
+            (_, false) => Pace::Busy,
+            (_, true) => Pace::Idle,
+        };
+        due.truncate(MAX_BATCH);
+        let (certificates, mut outcome) = self.fetch(due).await;
+        if certificates.is_empty() && self.tracked.values().any(|it| it.waits) {
+            lane.act(Vec::new(), Vec::new()).await?;
+        }
+        if offers.is_empty() && self.asking.is_empty() {
+            offers = self.ask_for_offers(&certificates, &owed).await?;
+        }
+        for batch in by_bytes(certificates)? {
+            match self.show(batch, &offers).await {
+                Ok(true) => pace = Pace::AtOnce,
+                Ok(false) => {}
+                Err(why) => outcome = Err(why),
+            }
+        }
+        outcome.map(|()| pace)
+    }
+
+    /// The decisions to show, in order. The gate's promises and each opener take turns, and within each the one
+    /// that has stood longest comes first. So no opener's flood delays a promise or another opener by much.
+    fn due(&self, offers: &Offers) -> Vec<Id> {
         let now = Instant::now();
-        let mut due = Vec::from_iter(self.tracked.iter().filter(|(_, it)| it.is_due(now)));
-        // Approvals come first, and then whatever has been due for longest.
-        due.sort_by_key(|(id, it)| (it.open.is_some(), it.next_look, id.stamp()));
-        let has_more = due.len() > MAX_BATCH;
-        let due = Vec::from_iter(due.into_iter().take(MAX_BATCH).map(|(id, _)| *id));
-        let certificates = self.fetch(due).await?;
-        let mut pace = if self.tracked.is_empty() { Pace::Idle } else { Pace::Busy };
-        if certificates.is_empty() && !self.tracked.values().any(|it| it.waits) {
-            return Ok(pace);
+        let due = self.tracked.iter().filter(|(id, it)| it.is_due(now) || offers.contains_key(id));
+        let mut due = Vec::from_iter(due);
+        due.sort_by_key(|(id, it)| (!offers.contains_key(id), it.queued, id.stamp()));
+        let mut turns = BTreeMap::<_, usize>::new();
+        let place = |(id, it): (&Id, &Tracked)| {
+            let opener = it.opener.filter(|_| !it.is_owed);
+            let turn = turns.entry(opener).and_modify(|it| *it += 1).or_default();
+            (*turn, opener.is_some(), it.queued, *id)
+        };
+        BTreeSet::from_iter(due.into_iter().map(place)).into_iter().map(|it| it.3).collect()
+    }
+
+    /// Shows the gate some decisions, and casts its votes. Returns whether one was counted.
+    async fn show(&mut self, certificates: Vec<Certificate>, offers: &Offers) -> Result<bool> {
+        let lane = self.lane.clone();
+        let facts = Vec::from_iter(certificates.iter().map(|it| (it.open.body.id(), it.outcome)));
+        let offer = |(id, _): &(Id, _)| offers.get(id).and_then(|it| it.as_ref().ok().copied());
+        let shown = certificates.into_iter().zip(facts.iter().map(offer)).collect();
+        let verdicts = lane.act(shown, Vec::new()).await;
+        if facts.iter().any(|it| offer(it).is_some()) {
+            // The gate may have signed, even if its answer was lost.
+            lane.payments.notify_one();
         }
-        let (shown, obstacles) = self.offer(certificates, &owed).await;
-        let facts = Vec::from_iter(shown.iter().map(|(it, _)| (it.open.body.id(), it.outcome)));
-        let mut votes = Vec::new();
-        for ((id, outcome), verdict) in facts.into_iter().zip(self.act(shown, Vec::new()).await?) {
-            votes.extend(self.take(id, outcome, verdict, obstacles.get(&id)));
+        let (mut votes, mut has_voted) = (Vec::new(), false);
+        for ((id, outcome), verdict) in facts.into_iter().zip(verdicts?) {
+            votes.extend(self.take(id, outcome, verdict, offers.get(&id)));
         }
-        let cast = join_all(votes.iter().map(|vote| relay.client.vote(vote.clone()))).await;
+        let cast = join_all(votes.iter().map(|vote| lane.relay.client.vote(vote.clone()))).await;
         for (vote, answer) in votes.iter().zip(cast) {
             match answer {
                 Err(why) => {
@@ -93,19 +151,25 @@ impl Lane {
                 Ok(_) => {
                     let action = if vote.choice == Choice::Approve { "approve" } else { "reject" };
                     self.log(vote.id, action, vote.signature.reason().map(String::from));
-                    pace = Pace::AtOnce;
+                    has_voted = true;
                 }
             }
         }
-        Ok(if has_more { Pace::AtOnce } else { pace })
+        Ok(has_voted)
     }
 
     /// Brings the list of decisions up to date with the cluster's open ones and the gate's promises.
     async fn track(&mut self, owed: &[Owed]) -> Result<()> {
-        let pending =
-            self.relay.client.pending(Topic::Committee(self.account.vault)).await?.decisions;
+        let pending = self
+            .lane
+            .relay
+            .client
+            .pending(Topic::Committee(self.lane.account.vault))
+            .await?
+            .decisions;
         let open = BTreeMap::from_iter(pending.iter().map(|it| (it.id, it)));
-        let owed = std::collections::BTreeSet::from_iter(owed.iter().map(|it| it.id));
+        let owed = BTreeSet::from_iter(owed.iter().map(|it| it.id));
+        let now = Instant::now();
         for id in open.keys().chain(&owed) {
             let reference = open.get(id).and_then(|it| it.reference.clone());
             let new = Tracked {
@@ -115,6 +179,8 @@ impl Lane {
                 waits: false,
                 open: None,
                 is_owed: false,
+                opener: open.get(id).map(|it| it.opener),
+                queued: now,
                 next_look: None,
             };
             self.tracked.entry(*id).or_insert(new);
@@ -132,92 +198,51 @@ impl Lane {
         Ok(())
     }
 
-    async fn fetch(&mut self, ids: Vec<Id>) -> Result<Vec<Certificate>> {
-        let (client, vault) = (&self.relay.client, self.account.vault);
+    /// Each of them goes to the back of the queue, whatever comes of it. One that fails holds up no other.
+    async fn fetch(&mut self, ids: Vec<Id>) -> (Vec<Certificate>, Result<()>) {
+        let (client, vault) = (&self.lane.relay.client, self.lane.account.vault);
         let fetched = join_all(ids.iter().map(|id| client.certificate(vault, *id))).await;
-        let mut certificates = Vec::new();
+        let (mut certificates, mut outcome, now) = (Vec::new(), Ok(()), Instant::now());
         for (id, answer) in ids.into_iter().zip(fetched) {
+            let tracked = self.tracked.get_mut(&id).expect("only what is tracked is due");
+            tracked.queued = now;
             match answer {
                 Ok(certificate) => {
-                    self.tracked
-                        .entry(id)
-                        .and_modify(|it| it.reference.clone_from(&certificate.open.body.reference));
+                    tracked.reference.clone_from(&certificate.open.body.reference);
                     certificates.push(certificate);
                 }
                 Err(Failure::Refused(why)) => {
                     self.hold(id, format!("its certificate cannot be read: {why}"), HOPELESS)
                 }
-                Err(unknown) => return Err(unknown.into()),
+                Err(unknown) => outcome = Err(unknown.into()),
             }
         }
-        Ok(certificates)
+        (certificates, outcome)
     }
 
-    /// Adds an offer to each approval that can be mined now, and says why each other cannot. A transaction that
-    /// cannot be mined would hold up all the vault's later ones, and nothing can recall it.
-    async fn offer(
-        &self,
-        certificates: Vec<Certificate>,
+    /// Has the approvals among `certificates` offered. If the Ethereum node is slow, a later round gets the answer.
+    async fn ask_for_offers(
+        &mut self,
+        certificates: &[Certificate],
         owed: &[Owed],
-    ) -> (Vec<Shown>, BTreeMap<Id, String>) {
-        let (mut shown, mut obstacles, mut purse) = (Vec::new(), BTreeMap::new(), None);
-        for certificate in certificates {
-            let (id, mut offer) = (certificate.open.body.id(), None);
-            let promise =
-                owed.iter().find(|it| it.id == id && it.cost.movement.chain == self.chain);
-            if let Some(Owed { cost, .. }) =
-                promise.filter(|_| certificate.outcome == Outcome::Approved)
-            {
-                if purse.is_none() {
-                    purse = Some(self.purse().await);
-                }
-                let made = match purse.as_mut().expect("it was just read") {
-                    Ok(purse) => self.spend(purse, *cost).await.map_err(|why| format!("{why:#}")),
-                    Err(why) => Err(format!("{why:#}")),
-                };
-                offer = made.map_err(|why| obstacles.insert(id, why)).ok();
+    ) -> Result<Offers> {
+        let approved = certificates.iter().filter(|it| it.outcome == Outcome::Approved);
+        let promise = |id| owed.iter().find(|it| it.id == id);
+        let approvals =
+            Vec::from_iter(approved.filter_map(|it| promise(it.open.body.id())).cloned());
+        if approvals.is_empty() {
+            return Ok(Offers::new());
+        }
+        let (lane, until) = (self.lane.clone(), Instant::now() + OFFER_PATIENCE);
+        self.asking.spawn(async move {
+            let offers = offers(&lane.relay.ethereum, &*lane, approvals).await;
+            if Instant::now() >= until {
+                lane.decisions.notify_one();
             }
-            shown.push((certificate, offer));
-        }
-        (shown, obstacles)
-    }
-
-    async fn purse(&self) -> Result<Purse> {
-        let (ethereum, gate, vault) = (&self.relay.ethereum, &self.relay.gate, self.account.vault);
-        // The nonce is read before any balance, so a transaction that is mined meanwhile counts twice, and not never.
-        let nonce = ethereum.nonce(self.account.address, None).await?;
-        let (mut committed, mut from) = (Vec::new(), nonce);
-        while let page = ask!(gate, Request::Payments { vault, chain: self.chain, from }, Payments)
-            && let Some(last) = page.last()
-        {
-            from = last.nonce + 1;
-            committed.extend(page.iter().map(|it| it.cost));
-        }
-        Ok(Purse { market: ethereum.market().await?, nonce, committed, balances: BTreeMap::new() })
-    }
-
-    async fn spend(&self, purse: &mut Purse, cost: Cost) -> Result<Offer> {
-        let is_cheap = purse.market.base <= cost.max_fee / Units::from(cost.gas);
-        anyhow::ensure!(is_cheap, "gas costs more than the policy's `max_fee` allows");
-        for token in [None, cost.movement.token] {
-            if let Entry::Vacant(unknown) = purse.balances.entry(token) {
-                unknown.insert(self.relay.ethereum.balance(self.account.address, token).await?);
-            }
-            let takes = |it: &Cost| {
-                let fee = if token.is_none() { it.max_fee } else { 0 };
-                fee + if it.movement.token == token { it.movement.units } else { 0 }
-            };
-            let needed =
-                purse.committed.iter().chain([&cost]).map(takes).fold(0, Units::saturating_add);
-            let asset = token.map_or("the chain's coin".into(), |it| format!("the token {it}"));
-            anyhow::ensure!(
-                needed <= purse.balances[&token],
-                "the account {} has too little of {asset}",
-                self.account.address
-            );
-        }
-        purse.committed.push(cost);
-        Ok(Offer { chain: self.chain, fees: purse.market.fees(), nonce: purse.nonce })
+            (offers, Instant::now())
+        });
+        let prompt = timeout_at(until, self.asking.join_next()).await.ok().flatten();
+        Ok(prompt.transpose()?.map(|it| it.0).unwrap_or_default())
     }
 
     /// Acts on the gate's verdict. Returns its vote, if it gave one.
@@ -226,9 +251,9 @@ impl Lane {
         id: Id,
         outcome: Outcome,
         verdict: Verdict,
-        obstacle: Option<&String>,
+        offer: Option<&Result<Offer, String>>,
     ) -> Option<Vote> {
-        let (relay, vault) = (self.relay.clone(), self.account.vault);
+        let (relay, vault) = (self.lane.relay.clone(), self.lane.account.vault);
         let tracked = self.tracked.get_mut(&id)?;
         let (waited, is_owed) = (std::mem::take(&mut tracked.waits), tracked.is_owed);
         match verdict {
@@ -250,7 +275,13 @@ impl Lane {
                     relay.alarm(vault, &format!("the approved decision {id} waits anew, since its shard may have lost a stop or its wait has grown. Freeze the vault if it must not be paid"));
                 }
             }
-            Verdict::Held(why) => self.hold(id, obstacle.cloned().unwrap_or(why), HELD),
+            Verdict::Held(_) if outcome == Outcome::Approved && is_owed && offer.is_none() => {
+                tracked.next_look = Some(Instant::now() + HELD);
+                tracked.why.get_or_insert("the Ethereum node has not answered yet".into());
+            }
+            Verdict::Held(why) => {
+                self.hold(id, offer.cloned().and_then(Result::err).unwrap_or(why), HELD)
+            }
             Verdict::Unknown => self.hold(id, BEFORE_THE_RECORD.into(), HOPELESS),
             Verdict::Dropped if outcome == Outcome::Open => {
                 self.hold(id, "the gate is not the last clause of its rule".into(), HOPELESS);
@@ -260,7 +291,7 @@ impl Lane {
                 match *fate {
                     Fate::Signed(payment) if payment.id == id && is_owed => {
                         relay.counts.signed.fetch_add(1, Relaxed);
-                        self.log_payment(&payment, "signed", payment.newest().hash);
+                        self.lane.tell(&payment, "signed", Some(payment.newest().hash), None);
                     }
                     Fate::Never { why, voucher } if voucher.id == id => {
                         if outcome == Outcome::Approved {
@@ -294,8 +325,8 @@ impl Lane {
 
     fn log(&self, id: Id, action: &'static str, why: Option<String>) {
         let reference = self.tracked.get(&id).and_then(|it| it.reference.clone());
-        self.relay.host.event(&Event {
-            committee: self.account.vault,
+        self.lane.relay.host.event(&Event {
+            committee: self.lane.account.vault,
             id,
             reference,
             action,
@@ -303,4 +334,21 @@ impl Lane {
             transaction: None,
         });
     }
+}
+
+/// Cuts certificates into requests, in their order. One that is too large by itself goes alone.
+fn by_bytes(certificates: Vec<Certificate>) -> Result<Vec<Vec<Certificate>>> {
+    let (mut batches, mut room) = (Vec::<Vec<_>>::new(), 0);
+    for certificate in certificates {
+        let size = serde_json::to_vec(&certificate)?.len();
+        match batches.last_mut().filter(|_| size <= room) {
+            Some(batch) => batch.push(certificate),
+            None => {
+                batches.push(vec![certificate]);
+                room = BATCH_BYTES;
+            }
+        }
+        room = room.saturating_sub(size);
+    }
+    Ok(batches)
 }

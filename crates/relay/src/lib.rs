@@ -6,11 +6,17 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `relay` | One task for each vault, which the gate's inbox wakes |
-//! | `deciding` | Shows the gate each decision, and casts its votes |
-//! | `sending` | Sends transactions until they are mined, and asks for higher fees |
+//! | `relay`, `lane` | Two tasks for each vault, of which the gate's inbox wakes the first |
+//! | `deciding` | The first shows the gate each decision, and casts its votes |
+//! | `teaching` | Gives the gate links, policies, the roster and fresh reads |
+//! | `offering` | Which approvals can be mined now |
+//! | `sending`, `settling` | The second sends transactions, asks for higher fees, and tells of those that are final |
+//! | `judging` | What the chain says of a payment |
 //! | [`status`] | Whether a reference was paid, for backends and auditors |
-//! | `gate`, [`ethereum`] | The two connections |
+//! | `gate`, [`ethereum`], `node` | The two connections |
+//!
+//! [`offers`], [`Sender`] and [`ethereum::Ethereum::judge`] know the gate only through [`Books`], and the chain
+//! only through [`ethereum::Node`]. So a seeded test drives them as they are shipped.
 //!
 //! `journal/payments/the-relay.md` has the reasons for this design.
 
@@ -19,13 +25,22 @@
 mod deciding;
 pub mod ethereum;
 mod gate;
+mod judging;
+mod lane;
 mod monitor;
+mod node;
+mod offering;
 mod relay;
 mod sending;
+mod settling;
 pub mod status;
+mod teaching;
 
 pub use gate::GateSocket;
+pub use judging::Finding;
+pub use offering::{Offers, offers};
 pub use relay::{Event, Host, Options, Relay};
+pub use sending::{Books, Sender};
 
 use std::time::Duration;
 

@@ -1,11 +1,14 @@
 //! The relay's health and metrics. The gate has no network, so these speak for it too.
 
-use crate::relay::{Lane, POISON, Relay};
+use crate::deciding::Decider;
+use crate::lane::Lane;
+use crate::relay::{POISON, Relay};
+use crate::sending::Sender;
 use quorate_daemons::monitor::{Monitored, Sample};
 use quorate_protocol::Reference;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use tokio::time::Instant;
 
 /// What all the vaults' tasks share.
 #[derive(Default)]
@@ -19,9 +22,11 @@ pub(crate) struct Counts {
     pub alarms: AtomicU64,
 }
 
-/// What one vault's last round found.
+/// What the last rounds of one vault's tasks found.
+#[derive(Default)]
 pub(crate) struct Board {
-    has_failed: bool,
+    cannot_decide: bool,
+    cannot_send: bool,
     /// Why each reference that is tracked has not been signed.
     pub reasons: BTreeMap<Reference, String>,
     /// For each decision that only the gate holds up, since when.
@@ -30,20 +35,21 @@ pub(crate) struct Board {
 }
 
 impl Lane {
-    pub(crate) fn post(&mut self, has_failed: bool) {
+    pub(crate) fn post_decisions(&self, decider: &mut Decider, has_failed: bool) {
         // A tier's wait is no delay.
-        self.tracked.values_mut().filter(|it| it.waits).for_each(|it| it.ripe_since = None);
-        let tracked = self.tracked.values();
-        let board = Board {
-            has_failed,
-            reasons: tracked
-                .clone()
-                .filter_map(|it| it.reference.clone().zip(it.why.clone()))
-                .collect(),
-            held_since: tracked.filter_map(|it| it.ripe_since).collect(),
-            unmined_since: self.flights.values().map(|it| it.since).min(),
-        };
-        self.relay.boards.lock().expect(POISON).insert(self.account.vault, board);
+        decider.tracked.values_mut().filter(|it| it.waits).for_each(|it| it.ripe_since = None);
+        let tracked = decider.tracked.values();
+        let reasons = tracked.clone().filter_map(|it| it.reference.clone().zip(it.why.clone()));
+        let mut boards = self.relay.boards.lock().expect(POISON);
+        let board = boards.entry(self.account.vault).or_default();
+        (board.cannot_decide, board.reasons) = (has_failed, reasons.collect());
+        board.held_since = tracked.filter_map(|it| it.ripe_since).collect();
+    }
+
+    pub(crate) fn post_payments(&self, sender: &Sender, has_failed: bool) {
+        let mut boards = self.relay.boards.lock().expect(POISON);
+        let board = boards.entry(self.account.vault).or_default();
+        (board.cannot_send, board.unmined_since) = (has_failed, sender.unmined_since());
     }
 }
 
@@ -56,7 +62,12 @@ impl Monitored for Relay {
         } else if !self.counts.follows_inbox.load(Relaxed) {
             Some("the cluster does not answer")
         } else {
-            let has_failed = self.boards.lock().expect(POISON).values().any(|it| it.has_failed);
+            let has_failed = self
+                .boards
+                .lock()
+                .expect(POISON)
+                .values()
+                .any(|it| it.cannot_decide || it.cannot_send);
             has_failed.then_some("a vault cannot be served, and the log says why")
         }
     }

@@ -3,7 +3,6 @@
 //! The relay is not trusted, so its answer carries the gate's voucher. Only that may make a backend pay again
 //! under a new reference. Whether a transaction is final is the relay's word, which any Ethereum node can check.
 
-use crate::ethereum::Receipt;
 use crate::gate::ask;
 use crate::relay::{POISON, Relay};
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +10,7 @@ use axum::extract::{Path, State as Shared};
 use axum::http::{StatusCode, Uri, header::CONTENT_TYPE};
 use axum::response::IntoResponse;
 use axum::{Router, routing::get};
-use quorate_gate_api::{Fate, Payment, Request, Transaction, Verdict, Voucher};
+use quorate_gate_api::{Fate, Request, Verdict, Voucher};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Epoch, Failure, Name, Reference};
 use serde::{Deserialize, Serialize};
@@ -37,8 +36,15 @@ pub struct Status {
     pub why: Option<String>,
     /// The number of the block that holds its transaction.
     pub block: Option<u64>,
-    /// The gate's word for the transaction that was mined, or else for the newest, or that there is never one.
+    /// The gate's word for the transaction that was mined, or for the newest while it is `signed`, or that there
+    /// is never one.
     pub voucher: Option<Voucher>,
+    /// The gate's word for every transaction that it has signed, oldest first. At most one is ever mined.
+    #[serde(default)]
+    pub candidates: Vec<Voucher>,
+    /// Whether it is `never`, or a final block has the transaction of `voucher`. Any other answer may change.
+    #[serde(default, rename = "final")]
+    pub is_final: bool,
 }
 
 /// How far a payment has come.
@@ -47,17 +53,17 @@ pub struct Status {
 pub enum State {
     /// The gate has signed nothing for it so far.
     Unsigned,
-    /// The gate has signed it, and the Ethereum node has it in no block.
+    /// The gate has signed it, and its nonce is not used yet.
     Signed,
     /// Its transaction is in a block that is not final yet.
     Mined,
-    /// Its transaction is final, and has paid.
+    /// Its transaction is final, and has paid the whole amount.
     Paid,
     /// Its transaction is final, and has moved nothing.
     Failed,
     /// The gate has not paid it, and never will.
     Never,
-    /// A record that the gate has lost may have paid it. Only the chain can tell.
+    /// It may have been paid, by a record that the gate has lost or by a transaction that the relay cannot judge.
     Unknown,
 }
 
@@ -65,20 +71,32 @@ impl Status {
     /// Fails unless its voucher is by a gate of the vault, and fits its state. `chain` is the vault's, verified.
     pub fn verify<'a>(&self, chain: impl IntoIterator<Item = &'a Epoch>) -> Result<()> {
         let needs_voucher = !matches!(self.state, State::Unsigned | State::Unknown);
-        let Some(voucher) = &self.voucher else {
-            ensure!(!needs_voucher, "the relay's answer lacks the gate's voucher");
-            return Ok(());
-        };
         ensure!(
-            voucher.is_valid(chain),
-            "the relay's voucher is not signed by a gate of {}",
-            self.committee
+            self.voucher.is_some() || !needs_voucher,
+            "the relay's answer lacks the gate's voucher"
         );
-        let fits = voucher.reference == self.reference
-            && needs_voucher
-            && voucher.transaction.is_none() == (self.state == State::Never);
-        ensure!(fits, "the relay's answer does not agree with the gate's voucher");
+        let chain = Vec::from_iter(chain);
+        for voucher in self.voucher.iter().chain(&self.candidates) {
+            ensure!(
+                voucher.is_valid(chain.iter().copied()),
+                "the relay's voucher is not signed by a gate of {}",
+                self.committee
+            );
+            let fits = voucher.reference == self.reference
+                && self.state != State::Unsigned
+                && voucher.transaction.is_none() == (self.state == State::Never);
+            ensure!(fits, "the relay's answer does not agree with the gate's voucher");
+        }
         Ok(())
+    }
+
+    /// Whether waiting is of no use. A receipt that is missing may only be late.
+    pub fn has_ended(&self) -> bool {
+        match self.state {
+            State::Paid | State::Failed | State::Never => true,
+            State::Unknown => self.is_final || self.candidates.is_empty(),
+            State::Unsigned | State::Signed | State::Mined => false,
+        }
     }
 }
 
@@ -101,7 +119,16 @@ impl fmt::Display for Status {
                 write!(f, "not paid, since transaction {hash} failed in block {block}")
             }
             State::Never => write!(f, "never paid"),
-            State::Unknown => write!(f, "unknown to the gate, and may have been paid"),
+            State::Unknown if self.candidates.is_empty() => {
+                write!(f, "unknown to the gate, and may have been paid")
+            }
+            State::Unknown => {
+                let named =
+                    self.voucher.as_ref().map_or(&self.candidates[..], std::slice::from_ref);
+                let hashes = named.iter().filter_map(|it| Some(it.transaction?.hash.to_string()));
+                let hashes = Vec::from_iter(hashes).join(" or ");
+                write!(f, "unknown, and may have been paid by transaction {hashes}")
+            }
         }?;
         let why = self.why.as_ref().map(|why| why.replace(|it: char| !it.is_ascii_graphic(), " "));
         why.map_or(Ok(()), |why| write!(f, ", since {why}"))
@@ -188,30 +215,34 @@ impl Relay {
             why: None,
             block: None,
             voucher: None,
+            candidates: Vec::new(),
+            is_final: false,
         };
         if fate.is_none() {
             fate = self.look_up(&mut status).await?;
         }
         Ok(match fate.map(|it| *it) {
             None => status,
-            Some(Fate::Never { why, voucher }) => {
-                Status { state: State::Never, why: Some(why), voucher: Some(voucher), ..status }
-            }
+            Some(Fate::Never { why, voucher }) => Status {
+                state: State::Never,
+                why: Some(why),
+                voucher: Some(voucher),
+                is_final: true,
+                ..status
+            },
             Some(Fate::Signed(payment)) => {
-                // It is read first, so that a block which is undone meanwhile cannot pass for final.
-                let final_block = self.ethereum.final_block(self.options.confirmations).await?;
-                let found = self.find_receipt(&payment).await?;
-                let state = match found {
-                    None => State::Signed,
-                    Some((_, receipt)) if receipt.block > final_block => State::Mined,
-                    Some((_, receipt)) if receipt.has_paid => State::Paid,
-                    Some(_) => State::Failed,
+                let finding = self.ethereum.judge(&payment, Duration::ZERO).await?;
+                let named = match finding.state {
+                    State::Signed => Some(payment.newest()),
+                    _ => finding.mined.map(|(transaction, _)| transaction),
                 };
-                let voucher = found.map_or(payment.newest(), |(it, _)| it).voucher.clone();
                 Status {
-                    state,
-                    block: found.map(|(_, it)| it.block),
-                    voucher: Some(voucher),
+                    state: finding.state,
+                    is_final: finding.is_final(),
+                    block: finding.mined.map(|(_, block)| block.number),
+                    voucher: named.map(|it| it.voucher.clone()),
+                    candidates: payment.transactions.iter().map(|it| it.voucher.clone()).collect(),
+                    why: finding.why,
                     ..status
                 }
             }
@@ -254,21 +285,6 @@ impl Relay {
             }
         }
         status.why = why;
-        Ok(None)
-    }
-
-    /// Whichever of a payment's transactions is in a block. It need not be the one with the highest fee.
-    pub(crate) async fn find_receipt<'a>(
-        &self,
-        payment: &'a Payment,
-    ) -> Result<Option<(&'a Transaction, Receipt)>> {
-        for transaction in payment.transactions.iter().rev() {
-            if let Some(receipt) =
-                self.ethereum.receipt(transaction.hash, payment.cost.movement).await?
-            {
-                return Ok(Some((transaction, receipt)));
-            }
-        }
         Ok(None)
     }
 }

@@ -4,12 +4,16 @@
 //! draws what the members do, what the thief shows the gate and when, and the faults: the gate dies at each of
 //! its steps, its record is lost or put back, and the fleet loses power, is rolled back or is restored.
 //! `judge` decodes every transaction that leaves the gate, and holds it to what really happened.
+//! In `relayed` the relay is the shipped one, and the Ethereum node is the enemy.
 //!
 //! `THIEF_SEEDS=1000` runs more seeds, and `THIEF_FIRST=17` begins with another.
 
+mod chain;
 mod fleet;
 mod judge;
 mod machine;
+mod office;
+mod relayed;
 #[path = "../../../sim/tests/scripts/script.rs"]
 mod script;
 mod story;
@@ -38,12 +42,16 @@ const CASES: [&str; 17] = [
     "refused an old record",
 ];
 
+fn seeds() -> std::ops::Range<u64> {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let first = number("THIEF_FIRST", 0);
+    first..first + number("THIEF_SEEDS", 64)
+}
+
 #[test]
 fn a_thief_gets_nothing_paid_that_the_members_and_the_policy_do_not_allow() {
-    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    let (first, count): (u64, u64) = (number("THIEF_FIRST", 0), number("THIEF_SEEDS", 64));
     let mut reached = BTreeMap::<_, u64>::new();
-    for seed in first..first + count {
+    for seed in seeds() {
         println!("seed {seed}");
         for case in Story::new(seed).run() {
             *reached.entry(case).or_default() += 1;
@@ -51,5 +59,5 @@ fn a_thief_gets_nothing_paid_that_the_members_and_the_policy_do_not_allow() {
     }
     println!("{reached:?}");
     let missed = Vec::from_iter(CASES.iter().filter(|it| !reached.contains_key(*it)));
-    assert!(missed.is_empty() || count < 64, "no seed reached {missed:?}");
+    assert!(missed.is_empty() || seeds().count() < 64, "no seed reached {missed:?}");
 }

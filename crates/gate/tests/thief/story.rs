@@ -4,7 +4,7 @@ use crate::fleet::*;
 use crate::judge::{Decision, Judge, Read};
 use crate::machine::Machine;
 use quorate_crypto::PublicKey;
-use quorate_gate_api::{self as api, Act, Fate, Fees, Offer, Standing, Verdict};
+use quorate_gate_api::{self as api, Act, Bid, Fate, Offer, Standing, Verdict};
 use quorate_policy::{Address, Amount, Transfer};
 use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::Certificate;
@@ -458,9 +458,10 @@ impl Story {
         attestation: Attestation,
         read: &Read,
     ) -> Vec<Verdict> {
-        let fees = |rng: &mut StdRng| Fees {
+        let fees = |rng: &mut StdRng| Bid {
             most: 1 << rng.random_range(30..46),
             tip: 1 << rng.random_range(0..46),
+            data_fee: 0,
         };
         let offer =
             Offer { chain: CHAIN, fees: fees(&mut self.rng), nonce: self.rng.random_range(0..3) };

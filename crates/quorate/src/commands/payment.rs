@@ -34,15 +34,7 @@ pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args
         let (answer, is_late) =
             (relay.status(vault, &reference).await, started.elapsed() >= wait.unwrap_or_default());
         match answer {
-            Ok(it)
-                if is_late
-                    || matches!(
-                        it.state,
-                        State::Paid | State::Failed | State::Never | State::Unknown
-                    ) =>
-            {
-                break it;
-            }
+            Ok(it) if is_late || it.has_ended() => break it,
             Err(why) if is_late => return Err(why),
             _ => tokio::time::sleep(POLL).await,
         }
@@ -53,7 +45,7 @@ pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args
         State::Paid => return Ok(()),
         State::Failed | State::Never => (NOT_PAID, "it has ended without paying"),
         State::Unknown => {
-            (exit::UNKNOWN, "look at the vault's account on the chain before you pay it again")
+            (exit::UNKNOWN, "it may have been paid, so look at the vault's account on the chain")
         }
         State::Unsigned | State::Signed | State::Mined => {
             (exit::UNKNOWN, "it is not known to be paid, and may still be")

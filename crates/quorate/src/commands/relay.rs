@@ -44,8 +44,9 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     ensure!(!policies.is_empty(), usage("pass --policies FOLDER, with the vaults' policies"));
     let console = Console { policies, json: session.options.json };
     console.document(Hash::ZERO)?;
-    let (client, options) = (session.client()?.clone(), Options { confirmations, raise_after });
-    let relay = Relay::new(client, GateSocket(gate), Ethereum::new(&rpc)?, options, console);
+    let (client, options) = (session.client()?.clone(), Options { raise_after });
+    let ethereum = Ethereum::new(&rpc)?.with_confirmations(confirmations);
+    let relay = Relay::new(client, GateSocket(gate), ethereum, options, console);
     terminal::never_block();
     if let Some(address) = listen {
         terminal::note(format!(

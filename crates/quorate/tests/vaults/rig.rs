@@ -99,12 +99,7 @@ impl Rig {
             vaults.iter().map(|it| (it.epoch.committee().to_string(), json!(it.epoch.genesis())));
         desk.write("pins.json", Value::from_iter(pins).to_string());
         desk.write("policy.toml", POLICY);
-        desk.write("gate.toml", GATE);
-        desk.ok("mkdir tokens && echo 1234 > pin && echo \"directories.tokendir = $PWD/tokens\" > softhsm2.conf");
-        desk.ok(&with_tools(
-            "softhsm2-util --init-token --free --label assets --pin 1234 --so-pin 5678",
-        ));
-        desk.ok(&with_tools("quorate-gate init"));
+        make_token(&desk);
         let added = desk.ok(&with_tools("quorate-gate add --pins pins.json"));
         let account = |nth| {
             added.lines().find_map(|it| it.strip_prefix(&format!("v{nth} "))).unwrap()[..42]
@@ -241,7 +236,7 @@ impl Rig {
 
     /// What Acme has.
     pub fn received(&self, token: Option<Address>) -> u128 {
-        self.runtime.block_on(self.ethereum.balance(ACME, token)).unwrap()
+        self.runtime.block_on(self.ethereum.balance(ACME, token, None)).unwrap()
     }
 
     /// How many transactions of all the vaults are mined.
@@ -261,6 +256,16 @@ cluster = "net/cluster.toml"
 record = "gate.db"
 socket = "gate.sock"
 "#;
+
+/// Makes the gate's settings, its token and its record.
+pub fn make_token(desk: &Desk) {
+    desk.write("gate.toml", GATE);
+    desk.ok("mkdir tokens && echo 1234 > pin && echo \"directories.tokendir = $PWD/tokens\" > softhsm2.conf");
+    desk.ok(&with_tools(
+        "softhsm2-util --init-token --free --label assets --pin 1234 --so-pin 5678",
+    ));
+    desk.ok(&with_tools("quorate-gate init"));
+}
 
 pub fn with_tools(command: &str) -> String {
     format!("export SOFTHSM2_CONF=$PWD/softhsm2.conf PATH={TOOLS}:$PATH; {command}")

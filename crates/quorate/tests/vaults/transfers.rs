@@ -67,7 +67,12 @@ fn a_transfer_that_is_slow_dropped_and_undone_is_paid_once() {
     rig.rpc("evm_revert", json!([before]));
     assert_eq!(rig.received(None), 0);
     rig.open("w-2", "1 ETH");
-    rig.await_line("relay", "ALARM: in v0, the chain has undone");
+    // A shorter chain may be a back end that lags. Another block at the same height cannot be.
+    until("the alarm", || {
+        rig.rpc("evm_mine", json!([]));
+        let log = rig.desk.read("relay.log");
+        log.contains("ALARM: in v0, the chain has undone").then_some(()).ok_or(log)
+    });
     mine_until(&rig, 2);
     assert_eq!(rig.await_status("w-2", "is paid by"), 0);
     assert_eq!(rig.received(None), 21 * ETH);

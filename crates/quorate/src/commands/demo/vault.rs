@@ -112,7 +112,7 @@ pub async fn tell(
 
     step("The chain shows one transfer.").await?;
     let (received, sent) =
-        (ethereum.balance(acme, None).await?, ethereum.nonce(account, None).await?);
+        (ethereum.balance(acme, None, None).await?, ethereum.nonce(account, None).await?);
     ensure!(
         (received, sent) == (20 * 10u128.pow(18), 1),
         "Acme has {received} wei, from {sent} transactions"

@@ -1,0 +1,151 @@
+//! What the chain says of a signed payment. The log, the status and exports all rest on [`Ethereum::judge`].
+//!
+//! It reads no old state, which nodes prune. A back end that lags can only make it say less.
+
+use crate::ethereum::{Block, Ethereum, first_amount, small, word};
+use crate::relay::POISON;
+use crate::status::State;
+use anyhow::{Context, Result};
+use quorate_gate_api::{Payment, Transaction};
+use quorate_planted::planted;
+use quorate_policy::{Address, Movement, Units};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+/// The topic of the event `Transfer(address,address,uint256)`.
+const TRANSFER: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
+/// How many of a block's descendants are followed at least. A back end on a shorter dead fork is found out.
+const DESCENDANTS: u64 = 8;
+/// How many final blocks are remembered, to save those calls.
+const FINALS_KEPT: usize = 1 << 14;
+
+/// How a signed payment stands.
+#[derive(Debug, Clone)]
+pub struct Finding<'a> {
+    /// One of `signed`, `mined`, `paid`, `failed` and `unknown`.
+    pub state: State,
+    /// The reason, if it is `unknown`.
+    pub why: Option<String>,
+    /// Whichever of its transactions the chain has, and where. It need not be the newest.
+    pub mined: Option<(&'a Transaction, Block)>,
+}
+
+impl Finding<'_> {
+    /// Whether a final block has one of its transactions, so that it will not change.
+    pub fn is_final(&self) -> bool {
+        self.mined.is_some() && self.state != State::Mined
+    }
+}
+
+impl Ethereum {
+    /// Judges a payment. What the node last said is final may be used if it is no older than `age`.
+    pub async fn judge<'a>(&self, payment: &'a Payment, age: Duration) -> Result<Finding<'a>> {
+        let landing = payment.newest().voucher.transaction;
+        let landing = landing.context("the gate's payment names no transaction")?;
+        for transaction in payment.transactions.iter().rev() {
+            let receipt = self.call("eth_getTransactionReceipt", json!([transaction.hash])).await?;
+            if receipt["blockNumber"].is_null() {
+                continue;
+            }
+            let (number, hash) = (small(&receipt["blockNumber"])?, word(&receipt["blockHash"])?);
+            let block = Block { number, hash };
+            // Nodes have kept the receipts of blocks that were undone.
+            let is_on_chain = self.at_height(number).await?.is_some_and(|it| it.block == block);
+            if is_on_chain || planted!("relay-takes-an-orphaned-receipt") {
+                let (state, why) = match self.is_final(block, age).await? {
+                    true => outcome(&receipt, landing.from, payment.cost.movement)?,
+                    false => (State::Mined, None),
+                };
+                return Ok(Finding { state, why, mined: Some((transaction, block)) });
+            }
+        }
+        let why = if self.chain().await? != landing.chain {
+            Some(format!("it was signed for chain {}, and this relay has another", landing.chain))
+        } else if self.nonce(landing.from, None).await? > landing.nonce {
+            let lack = "the Ethereum node has no receipt for any transaction that the gate signed";
+            Some(format!("its nonce {} is used, and {lack}", landing.nonce))
+        } else {
+            None
+        };
+        let why = why.filter(|_| !planted!("relay-calls-a-used-nonce-signed"));
+        let state = if why.is_some() { State::Unknown } else { State::Signed };
+        Ok(Finding { state, why, mined: None })
+    }
+
+    /// The block that makes others final, and the greatest height that it makes so.
+    pub(crate) async fn anchor(&self, age: Duration) -> Result<(Block, Option<u64>)> {
+        Ok(match self.confirmations {
+            Some(count) => {
+                let head = self.head(age).await?.block;
+                (head, (head.number + 1).checked_sub(count))
+            }
+            None => {
+                let finalized = self.finalized(age).await?.block;
+                (finalized, Some(finalized.number))
+            }
+        })
+    }
+
+    /// Whether a block is deep enough, and the blocks above it descend from it. Once it is, it stays so.
+    pub(crate) async fn is_final(&self, block: Block, age: Duration) -> Result<bool> {
+        if self.finals.lock().expect(POISON).contains(&block) {
+            return Ok(true);
+        }
+        let (anchor, height) = self.anchor(age).await?;
+        if Some(block.number) > height {
+            return Ok(false);
+        }
+        if planted!("relay-takes-a-dead-fork") || planted!("relay-takes-an-orphaned-receipt") {
+            return Ok(true);
+        }
+        let depth = DESCENDANTS.max(self.confirmations.unwrap_or_default());
+        let mut top = block;
+        while top.number < anchor.number.min(block.number + depth) {
+            match self.at_height(top.number + 1).await? {
+                Some(child) if child.parent == top.hash => top = child.block,
+                _ => return Ok(false),
+            }
+        }
+        let is_final = top.number < anchor.number || top == anchor;
+        let mut finals = self.finals.lock().expect(POISON);
+        finals.extend(is_final.then_some(block));
+        if finals.len() > FINALS_KEPT {
+            finals.pop_first();
+        }
+        Ok(is_final)
+    }
+}
+
+/// What a final receipt shows. `failed` lets a backend pay again, so it needs proof that nothing moved.
+fn outcome(receipt: &Value, from: Address, movement: Movement) -> Result<(State, Option<String>)> {
+    if small(&receipt["status"])? == 0 {
+        return Ok((State::Failed, None));
+    }
+    let Some(token) = movement.token else { return Ok((State::Paid, None)) };
+    let logs = receipt["logs"].as_array().context("the Ethereum node's receipt lacks its logs")?;
+    // Some tokens return `false` for a transfer that they do not make.
+    if logs.is_empty() {
+        return Ok((State::Failed, None));
+    }
+    let is =
+        |value: &Value, text: &str| value.as_str().is_some_and(|it| it.eq_ignore_ascii_case(text));
+    let topic = |address: Address| format!("0x{:0>64}", hex::encode(address.0));
+    let events = logs.iter().filter(|log| {
+        is(&log["address"], &token.to_string())
+            && is(&log["topics"][0], TRANSFER)
+            && is(&log["topics"][1], &topic(from))
+            && is(&log["topics"][2], &topic(movement.to))
+    });
+    let arrived = events.filter_map(|log| first_amount(&log["data"])).reduce(Units::saturating_add);
+    let why = match arrived {
+        Some(units) if units >= movement.units || planted!("relay-ignores-the-amount") => {
+            return Ok((State::Paid, None));
+        }
+        Some(units) => {
+            format!("the token says that only {units} of {} units arrived", movement.units)
+        }
+        None if planted!("relay-takes-no-event-for-a-failure") => return Ok((State::Failed, None)),
+        None => "its transaction has succeeded and has logs, but not the token's event".into(),
+    };
+    Ok((State::Unknown, Some(why)))
+}

@@ -1,0 +1,112 @@
+//! One vault's two tasks. So transactions are sent while the cluster is down, and votes are cast while the
+//! Ethereum node hangs.
+
+use crate::deciding::Decider;
+use crate::gate::ask;
+use crate::relay::{Event, Pace, Relay};
+use crate::sending::{Books, Sender};
+use anyhow::{Context, Result};
+use quorate_gate_api::{Account, Bid, Payment, Request, TransactionHash, Verdict};
+use quorate_policy::Address;
+use quorate_protocol::Reference;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+/// Between the rounds of a vault that has work. The gate counts a wait only if it gets a read each second.
+pub(crate) const BUSY: Duration = Duration::from_millis(500);
+/// Between those of one that has none. This is how soon a very deep reorganisation is noticed.
+pub(crate) const IDLE: Duration = Duration::from_secs(30);
+
+/// What one vault's tasks share.
+pub(crate) struct Lane {
+    pub relay: Arc<Relay>,
+    pub account: Account,
+    pub chain: u64,
+    /// Wakes the task that shows decisions.
+    pub decisions: Notify,
+    /// Wakes the task that sends payments.
+    pub payments: Notify,
+    /// Whether the last attestation did not count, so that another node should give the next.
+    pub wants_another_node: AtomicBool,
+    /// The last version of the roster whose history was fetched for the gate.
+    pub roster_version: AtomicU64,
+}
+
+impl Lane {
+    pub fn new(relay: Arc<Relay>, account: Account, chain: u64) -> Self {
+        let (decisions, payments, wants_another_node, roster_version) = Default::default();
+        Self { relay, account, chain, decisions, payments, wants_another_node, roster_version }
+    }
+
+    pub async fn decide(self: Arc<Self>) {
+        let (vault, mut decider, mut trouble) =
+            (self.account.vault, Decider::new(self.clone()), None);
+        loop {
+            let pace = decider.round().await.context(vault);
+            let cure = format!("{vault} is served again");
+            self.relay.tell_change(&mut trouble, pace.as_ref().err(), &cure);
+            self.post_decisions(&mut decider, pace.is_err());
+            match pace {
+                Ok(Pace::AtOnce) => {}
+                Ok(Pace::Busy) => _ = timeout(BUSY, self.decisions.notified()).await,
+                Ok(Pace::Idle) => _ = timeout(IDLE, self.decisions.notified()).await,
+                Err(_) => sleep(BUSY).await,
+            }
+        }
+    }
+
+    pub async fn send(self: Arc<Self>) {
+        let (relay, vault, mut trouble) = (&self.relay, self.account.vault, None);
+        let mut sender = Sender::new(relay.options.raise_after);
+        loop {
+            sender.await_turn(&relay.ethereum, self.payments.notified()).await;
+            let sent = sender.round(&relay.ethereum, &*self).await.context(vault);
+            let cure = format!("the payments of {vault} are sent again");
+            relay.tell_change(&mut trouble, sent.as_ref().err(), &cure);
+            self.post_payments(&sender, sent.is_err());
+        }
+    }
+}
+
+impl Books for Lane {
+    fn address(&self) -> Address {
+        self.account.address
+    }
+
+    fn chain(&self) -> u64 {
+        self.chain
+    }
+
+    async fn next_nonce(&self) -> Result<Option<u64>> {
+        Ok(self.relay.standing(self.account.vault, self.chain).await?.next_nonce)
+    }
+
+    async fn payments(&self, from: u64) -> Result<Vec<Payment>> {
+        let (vault, chain) = (self.account.vault, self.chain);
+        Ok(ask!(self.relay.gate, Request::Payments { vault, chain, from }, Payments))
+    }
+
+    async fn raise(&self, bids: Vec<(Reference, Bid)>) -> Result<Vec<Verdict>> {
+        self.act(Vec::new(), bids).await
+    }
+
+    fn tell(
+        &self,
+        payment: &Payment,
+        action: &'static str,
+        transaction: Option<TransactionHash>,
+        why: Option<String>,
+    ) {
+        self.relay.counts.paid.fetch_add((action == "paid").into(), Relaxed);
+        let (committee, reference) = (self.account.vault, Some(payment.reference.clone()));
+        let event = Event { committee, id: payment.id, reference, action, why, transaction };
+        self.relay.host.event(&event);
+    }
+
+    fn alarm(&self, text: &str) {
+        self.relay.alarm(self.account.vault, text);
+    }
+}
