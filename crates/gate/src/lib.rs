@@ -37,7 +37,7 @@ mod windows;
 
 pub use ethereum::address_of;
 pub use gate::{Gate, Setup};
-pub use pkcs11::Pkcs11Token;
+pub use pkcs11::{PinRefused, Pkcs11Token};
 pub use record::Record;
 pub use server::{listen, serve};
 pub use token::{AssetKey, Token};

@@ -3,34 +3,58 @@
 //! A key's id is its vault's genesis, and its label has the vault's name. The key is made so that neither
 //! can be changed, so no file on the gate's machine says whose money a key guards.
 //!
+//! PKCS#11 has no transactions, so an interrupted `add` can leave either half of a key, or a key with no value.
+//! An account therefore exists only if its private key has just signed, and its address comes from those
+//! signatures. Public objects are never read, and nothing is ever deleted.
+//!
 //! The mark is the label of a data object, after a number. Two objects take it in turn, since a gate that
 //! is killed while SoftHSM rewrites one loses that object.
 
-use crate::{AssetKey, Token};
+use crate::{AssetKey, Token, address_of};
 use anyhow::{Context, Result, bail, ensure};
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::error::{Error, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::object::{Attribute, AttributeType, ObjectClass, ObjectHandle};
 use cryptoki::session::{Session, UserType};
+use cryptoki::slot::Slot;
 use cryptoki::types::AuthPin;
-use k256::ecdsa::VerifyingKey;
+use k256::ecdsa::{RecoveryId, Signature, VerifyingKey};
+use nix::sys::signal::{SigSet, SigmaskHow};
 use quorate_crypto::Hash;
 use quorate_protocol::Name;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::fmt;
 use std::path::Path;
 
 const KEY_PREFIX: &str = "quorate vault ";
 const APPLICATION: &[u8] = b"quorate-gate";
 /// The object identifier of secp256k1, in DER.
 const CURVE: [u8; 7] = [0x06, 0x05, 0x2b, 0x81, 0x04, 0x00, 0x0a];
-const POINT_BYTES: usize = 65;
+/// What a key signs to show its address. Nobody knows a transaction that has either as its hash.
+const PROOFS: [&[u8; 32]; 2] =
+    [b"quorate/1/asset-key-can-sign/1\0\0", b"quorate/1/asset-key-can-sign/2\0\0"];
+
+/// The token has refused the PIN, or has one try left. Trying again could only lock it.
+#[derive(Debug)]
+pub struct PinRefused(&'static str);
+
+impl fmt::Display for PinRefused {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "cannot log in to the token, {}", self.0)
+    }
+}
+
+impl std::error::Error for PinRefused {}
 
 /// A session with a token, in which its user has logged in.
 pub struct Pkcs11Token {
     session: Session,
-    /// With the handle of the private half, by genesis.
-    keys: BTreeMap<Hash, (AssetKey, ObjectHandle)>,
+    /// Every key that has signed since the token was opened, with its handle.
+    proven: Vec<(AssetKey, ObjectHandle)>,
+    /// The vaults that have a key which cannot sign, as an interrupted `add` leaves.
+    broken: BTreeSet<Name>,
     marks: RefCell<Vec<ObjectHandle>>,
 }
 
@@ -45,81 +69,63 @@ impl Pkcs11Token {
         let [slot] = slots[..] else {
             bail!("{} tokens have the label {label:?}, and the gate needs exactly one", slots.len())
         };
-        let session = library.open_rw_session(slot)?;
-        let pin = AuthPin::new(pin.into());
-        session.login(UserType::User, Some(&pin)).context("cannot log in to the token")?;
+        let session = log_in(&library, slot, pin)?;
         let marks = session.find_objects(&mark_template())?;
         ensure!(marks.len() <= 2, "the token has the marks of several gates");
-        let mut token = Self { session, keys: BTreeMap::new(), marks: marks.into() };
-        token.read_keys()?;
-        Ok(token)
+        let (mut proven, mut broken) = (Vec::new(), BTreeSet::new());
+        for (vault, genesis, handle) in labelled_keys(&session)? {
+            match prove(&session, handle).map(Some).or_else(|_| retry(&library, slot, handle))? {
+                Some(public) => proven.push((AssetKey { vault, genesis, public }, handle)),
+                None => _ = broken.insert(vault),
+            }
+        }
+        Ok(Self { session, proven, broken, marks: marks.into() })
     }
 
-    /// Makes an asset key for a vault, unless it has one already.
+    /// Makes an asset key for a vault, unless it has one already that signs.
     pub fn add(&mut self, vault: Name, genesis: Hash) -> Result<AssetKey> {
-        if let Some((key, _)) =
-            self.keys.values().find(|(it, _)| it.vault == vault || it.genesis == genesis)
-        {
-            let is_same = (key.vault, key.genesis) == (vault, genesis);
-            ensure!(
-                is_same,
-                "the token already has a key for {} with genesis {}",
-                key.vault,
-                key.genesis
-            );
-            return Ok(*key);
+        let found = Vec::from_iter(self.rivals(vault, genesis));
+        match found[..] {
+            [] => {}
+            [key] if (key.vault, key.genesis) == (vault, genesis) => return Ok(key),
+            [key] => {
+                bail!("the token already has a key for {} with genesis {}", key.vault, key.genesis)
+            }
+            _ => bail!(ambiguity(vault, &found)),
         }
-        let both = [
+        let lasting = [
             Attribute::Token(true),
-            Attribute::Modifiable(false),
             Attribute::Id(genesis.0.into()),
             Attribute::Label(format!("{KEY_PREFIX}{vault}").into()),
         ];
-        let public = [Attribute::EcParams(CURVE.into()), Attribute::Verify(true)];
-        let private = [
-            Attribute::Private(true),
-            Attribute::Sensitive(true),
-            Attribute::Extractable(false),
-            Attribute::Copyable(false),
-            Attribute::Sign(true),
-        ];
-        let (public, private) = ([&public[..], &both].concat(), [&private[..], &both].concat());
-        let made = self.session.generate_key_pair(&Mechanism::EccKeyPairGen, &public, &private);
-        let (public, private) = made.context("the token cannot make a key of secp256k1")?;
-        let key = AssetKey { vault, genesis, public: self.point(public)? };
-        self.keys.insert(genesis, (key, private));
+        let handle = generate(&self.session, &lasting)?;
+        let public = prove(&self.session, handle).context("the new key cannot sign")?;
+        let key = AssetKey { vault, genesis, public };
+        self.proven.push((key, handle));
         Ok(key)
     }
 
-    fn read_keys(&mut self) -> Result<()> {
-        let mut publics = self.halves(ObjectClass::PUBLIC_KEY)?;
-        for (genesis, (vault, private)) in self.halves(ObjectClass::PRIVATE_KEY)? {
-            let public = publics.remove(&genesis);
-            let (_, public) =
-                public.with_context(|| format!("the token lacks the public key of {vault}"))?;
-            self.keys.insert(
-                genesis,
-                (AssetKey { vault, genesis, public: self.point(public)? }, private),
-            );
-        }
-        Ok(())
+    /// In words, each vault that has keys in the token and no account. The gate serves the others.
+    pub fn troubles(&self) -> BTreeSet<String> {
+        let lacking =
+            self.broken.iter().filter(|vault| self.proven.iter().all(|it| it.0.vault != **vault));
+        let lacking = lacking.map(|vault| {
+            format!(
+                "the key of {vault} cannot sign. If its address was ever funded, restore the token. \
+                 If its `add` was interrupted, run that again"
+            )
+        });
+        let doubled = self.proven.iter().filter_map(|(key, _)| {
+            let found = Vec::from_iter(self.rivals(key.vault, key.genesis));
+            (found.len() > 1).then(|| ambiguity(key.vault, &found))
+        });
+        lacking.chain(doubled).collect()
     }
 
-    /// The gate's keys of one class. The token may hold others, which are passed over.
-    fn halves(&self, class: ObjectClass) -> Result<BTreeMap<Hash, (Name, ObjectHandle)>> {
-        let mut found = BTreeMap::new();
-        for handle in self.session.find_objects(&[Attribute::Class(class)])? {
-            let attributes =
-                self.session.get_attributes(handle, &[AttributeType::Label, AttributeType::Id])?;
-            let [Attribute::Label(label), Attribute::Id(id)] = &attributes[..] else { continue };
-            let Some(name) = label.strip_prefix(KEY_PREFIX.as_bytes()) else { continue };
-            let vault = Name::from_ascii(name).context("an asset key's label names no vault")?;
-            let genesis =
-                id[..].try_into().with_context(|| format!("the key of {vault} has no genesis"))?;
-            let is_new = found.insert(Hash(genesis), (vault, handle)).is_none();
-            ensure!(is_new, "the token has two keys for {vault}");
-        }
-        Ok(found)
+    /// The keys that have this name or this genesis.
+    fn rivals(&self, vault: Name, genesis: Hash) -> impl Iterator<Item = AssetKey> {
+        let keys = self.proven.iter().map(|(key, _)| *key);
+        keys.filter(move |it| it.vault == vault || it.genesis == genesis)
     }
 
     /// Each with its number and its object, the older first.
@@ -139,17 +145,102 @@ impl Pkcs11Token {
         marks.sort_by_key(|(number, ..)| *number);
         Ok(marks)
     }
+}
 
-    fn point(&self, public: ObjectHandle) -> Result<VerifyingKey> {
-        let attributes = self.session.get_attributes(public, &[AttributeType::EcPoint])?;
-        let [Attribute::EcPoint(wrapped)] = &attributes[..] else {
-            bail!("an asset key has no point")
-        };
-        // The point comes after the header of an octet string.
-        let point =
-            wrapped.last_chunk::<POINT_BYTES>().context("an asset key's point is too short")?;
-        VerifyingKey::from_sec1_bytes(point).context("an asset key is not on secp256k1")
+fn log_in(library: &Pkcs11, slot: Slot, pin: &str) -> Result<Session> {
+    // Whatever restarts the gate may ignore its exit code.
+    ensure!(
+        !library.get_token_info(slot)?.user_pin_final_try(),
+        PinRefused(
+            "since one more wrong PIN would lock it. Log in once with its vendor's tool, and check `pin_file`"
+        )
+    );
+    let session = library.open_rw_session(slot)?;
+    // A login makes SoftHSM empty and rewrite the file without which no key can be read, so signals must wait.
+    let before = SigSet::all().thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
+    let login = session.login(UserType::User, Some(&AuthPin::new(pin.into())));
+    before.thread_set_mask()?;
+    match login {
+        Ok(()) => Ok(session),
+        Err(Error::Pkcs11(RvError::PinLocked, _)) => bail!(PinRefused("since its PIN is locked")),
+        Err(Error::Pkcs11(
+            RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange,
+            _,
+        )) => {
+            bail!(PinRefused("since it refuses the PIN in `pin_file`"))
+        }
+        Err(fault) => Err(fault).context("cannot log in to the token"),
     }
+}
+
+/// The private keys that have the gate's label. The token may hold others, which are passed over.
+fn labelled_keys(session: &Session) -> Result<Vec<(Name, Hash, ObjectHandle)>> {
+    let mut found = Vec::new();
+    for handle in session.find_objects(&[Attribute::Class(ObjectClass::PRIVATE_KEY)])? {
+        let attributes =
+            session.get_attributes(handle, &[AttributeType::Label, AttributeType::Id])?;
+        let [Attribute::Label(label), Attribute::Id(id)] = &attributes[..] else { continue };
+        let vault = label.strip_prefix(KEY_PREFIX.as_bytes()).and_then(Name::from_ascii);
+        if let (Some(vault), Ok(genesis)) = (vault, id[..].try_into()) {
+            found.push((vault, Hash(genesis), handle));
+        }
+    }
+    Ok(found)
+}
+
+/// Makes a key of secp256k1 whose halves also have these attributes, and returns the private one.
+fn generate(session: &Session, both: &[Attribute]) -> Result<ObjectHandle> {
+    let public =
+        [Attribute::Modifiable(false), Attribute::EcParams(CURVE.into()), Attribute::Verify(true)];
+    let private = [
+        Attribute::Modifiable(false),
+        Attribute::Private(true),
+        Attribute::Sensitive(true),
+        Attribute::Extractable(false),
+        Attribute::Copyable(false),
+        Attribute::Sign(true),
+    ];
+    let (public, private) = ([&public[..], both].concat(), [&private[..], both].concat());
+    let made = session.generate_key_pair(&Mechanism::EccKeyPairGen, &public, &private);
+    Ok(made.context("the token cannot make a key of secp256k1")?.1)
+}
+
+fn sign(session: &Session, key: ObjectHandle, digest: &[u8; 32]) -> Result<[u8; 64]> {
+    let signature = session.sign(&Mechanism::Ecdsa, key, digest);
+    signature.context("the token did not sign")?[..]
+        .try_into()
+        .context("the token's signature is malformed")
+}
+
+/// The public half of a key, from its signatures. Any one signature fits two keys, so a second picks one.
+fn prove(session: &Session, key: ObjectHandle) -> Result<VerifyingKey> {
+    let signers = |digest: &[u8; 32]| {
+        let signature = Signature::from_slice(&sign(session, key, digest)?)?.normalize_s();
+        let recover = |is_odd| {
+            VerifyingKey::recover_from_prehash(digest, &signature, RecoveryId::new(is_odd, false))
+        };
+        anyhow::Ok([recover(false)?, recover(true)?])
+    };
+    let (first, second) = (signers(PROOFS[0])?, signers(PROOFS[1])?);
+    first.into_iter().find(|it| second.contains(it)).context("its signatures are not of one key")
+}
+
+/// Tells a broken key from a passing fault, which must not give a funded vault a second key. A key is broken
+/// only if it fails again in a new session, in which a throwaway key signs before and after it.
+fn retry(library: &Pkcs11, slot: Slot, key: ObjectHandle) -> Result<Option<VerifyingKey>> {
+    let session = library.open_rw_session(slot)?;
+    let throwaway = generate(&session, &[Attribute::Token(false)])?;
+    prove(&session, throwaway)?;
+    let public = prove(&session, key).ok();
+    prove(&session, throwaway).map(|_| public)
+}
+
+fn ambiguity(vault: Name, keys: &[AssetKey]) -> String {
+    let addresses = BTreeSet::from_iter(keys.iter().map(|it| address_of(&it.public).to_string()));
+    format!(
+        "the token has several keys for {vault}, with the addresses {}. It is held until only the funded one is left",
+        Vec::from_iter(addresses).join(" and ")
+    )
 }
 
 fn mark_template() -> Vec<Attribute> {
@@ -158,15 +249,13 @@ fn mark_template() -> Vec<Attribute> {
 
 impl Token for Pkcs11Token {
     fn keys(&self) -> Vec<AssetKey> {
-        self.keys.values().map(|(key, _)| *key).collect()
+        let keys = self.proven.iter().map(|(key, _)| *key);
+        keys.filter(|it| self.rivals(it.vault, it.genesis).count() == 1).collect()
     }
 
     fn sign(&self, genesis: Hash, digest: &[u8; 32]) -> Result<[u8; 64]> {
-        let (_, private) = self.keys.get(&genesis).context("the token has no such key")?;
-        let signature = self.session.sign(&Mechanism::Ecdsa, *private, digest);
-        signature.context("the token did not sign")?[..]
-            .try_into()
-            .context("the token's signature is malformed")
+        let found = self.proven.iter().find(|(key, _)| key.genesis == genesis);
+        sign(&self.session, found.context("the token has no such key")?.1, digest)
     }
 
     fn mark(&self) -> Result<Option<Hash>> {

@@ -6,14 +6,18 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use quorate_client::{ClusterFile, Moment};
 use quorate_crypto::Hash;
-use quorate_gate::{AssetKey, Gate, Pkcs11Token, Record, Setup, Token, address_of};
+use quorate_gate::{AssetKey, Gate, PinRefused, Pkcs11Token, Record, Setup, Token, address_of};
 use quorate_keys::{conceal, no_passphrase, open_signer, read_text, read_toml};
 use quorate_protocol::Name;
 use serde::Deserialize;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+
+/// The exit code after which `quorate-gate.service` does not start the gate again.
+const PIN_REFUSED: u8 = 3;
 
 /// Holds the vaults' asset keys, and signs only the transfers that a vault and its policy allow
 #[derive(Parser)]
@@ -88,13 +92,18 @@ fn vault(text: &str) -> Result<(Name, Hash)> {
 fn main() -> ExitCode {
     let Err(error) = run(Args::parse()) else { return ExitCode::SUCCESS };
     eprintln!("{}", conceal(format!("error: {error:#}")));
-    ExitCode::FAILURE
+    if error.is::<PinRefused>() { PIN_REFUSED.into() } else { ExitCode::FAILURE }
 }
 
 fn run(Args { config, mut command }: Args) -> Result<()> {
     let settings: Settings = read_toml(&config)?;
     if let Command::Add { vaults, pins: Some(path) } = &mut command {
         vaults.extend(read_pins(path)?);
+    }
+    // Two at once could each make a key for one vault.
+    let turn = File::open(&config)?;
+    if let Command::Add { .. } = command {
+        turn.lock().context("cannot lock the gate's settings")?;
     }
     std::env::set_current_dir(config.with_file_name("."))?;
     let pin = read_text(&settings.pin_file)?;
@@ -114,7 +123,10 @@ fn run(Args { config, mut command }: Args) -> Result<()> {
         Command::Accounts => {
             let mut keys = token.keys();
             keys.sort_by_key(|it| it.vault);
-            keys.into_iter().try_for_each(print)
+            keys.into_iter().try_for_each(print)?;
+            let troubles = Vec::from_iter(token.troubles());
+            ensure!(troubles.is_empty(), troubles.join("\nerror: "));
+            Ok(())
         }
         Command::Rewind { vaults } => {
             let (record, keys) = (Record::open(&settings.record, &token)?, token.keys());
@@ -143,6 +155,7 @@ fn serve(
     token: Pkcs11Token,
 ) -> Result<()> {
     let (cluster, vaults) = (ClusterFile::load(cluster)?, token.keys().len());
+    token.troubles().iter().for_each(|it| eprintln!("warning: {it}"));
     let signers = keys.iter().map(|spec| Ok(open_signer(spec, no_passphrase)?.into()));
     let gate = Gate::open(Setup {
         record,

@@ -129,7 +129,7 @@ fn bad_input_gets_a_clear_error_and_the_gate_goes_on() {
         &with_tools(&format!("quorate-gate add v0={}", "1".repeat(64))),
         "already has a key for v0",
     );
-    rig.desk.exits(1, &with_tools("echo 9 > bad && sed 's/\"pin\"/\"bad\"/' gate.toml > bad.conf && quorate-gate accounts --config bad.conf"), "cannot log in");
+    rig.desk.exits(3, &with_tools("echo 9 > bad && sed 's/\"pin\"/\"bad\"/' gate.toml > bad.conf && quorate-gate accounts --config bad.conf"), "cannot log in");
 
     rig.start_relay("--confirmations 1");
     let open = "quorate decision open v0 --rule small -p backend";

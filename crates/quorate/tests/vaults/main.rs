@@ -10,4 +10,5 @@ mod manual;
 #[path = "../cluster/prometheus.rs"]
 mod prometheus;
 mod rig;
+mod tokens;
 mod transfers;
