@@ -62,6 +62,25 @@ impl Host {
         self.io.outbox.output.responses.push((ticket, response));
     }
 
+    /// A removed node leads until its shard has moved, and nobody acts on its receipts. So a member gives its own.
+    pub(crate) fn stand_in_for(&self, served_by: NodeId, mut reply: Reply) -> Reply {
+        let is_due =
+            || self.witness.roster().node(served_by).is_none() && readiness::is_member(self);
+        let sign = |message: &[u8]| self.receipt(message);
+        match &mut reply {
+            Reply::Chain(page) if is_due() => page.sign_anew(sign),
+            Reply::Certificate(certificate)
+            | Reply::HeldCertificate { certificate, .. }
+            | Reply::InHold { certificate, .. }
+                if is_due() =>
+            {
+                certificate.sign_anew(sign)
+            }
+            _ => {}
+        }
+        reply
+    }
+
     /// If no read has succeeded, the first one's failure is the answer.
     fn sign(&self, request: &Request, mut answers: Vec<Answer>) -> Answer {
         let sign = |message: &[u8]| self.receipt(message);

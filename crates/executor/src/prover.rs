@@ -150,6 +150,8 @@ impl<'a, H: Host> Prover<'a, H> {
         attested: impl Future<Output = Option<Result<Arc<Attested>, Error>>>,
     ) -> Result<Arc<Past>> {
         ensure!(self.host.is_chosen(committee)?, Unpinned);
+        let word_of =
+            |live: &Epoch, read| Word::of(live, read, &self.host.client().reader().learned());
         let (word, past) = if let Some(known) = self.known(committee)
             && self.host.pinned(committee)?.as_ref() == Some(known.live())
             && let Some(live) = match attested.await {
@@ -159,10 +161,10 @@ impl<'a, H: Host> Prover<'a, H> {
             }
             && live.against(known.live()) == Place::Same
         {
-            (Word::of(known.live(), live)?, known)
+            (word_of(known.live(), live)?, known)
         } else {
             let view = Box::pin(self.host.attested(committee)).await?;
-            (Word::of(&view.epoch, view.clone().into())?, self.keep(Past(vec![view.epoch])))
+            (word_of(&view.epoch, view.clone().into())?, self.keep(Past(vec![view.epoch])))
         };
         self.words.borrow_mut().insert(committee, word);
         Ok(past)
@@ -204,10 +206,14 @@ impl<'a, H: Host> Prover<'a, H> {
         if word.holds_all() {
             return Ok((word, Vec::new()));
         }
-        let fetch = async |(id, ending): (Id, Option<Box<Ending>>)| match ending {
-            Some(ending) => (id, Ok(Evidence::Read(ending))),
-            None => (id, Box::pin(self.fetch(committee, id)).await),
-        };
+        let known = self.host.client().reader().learned();
+        let counts =
+            |it: &Ending| it.proof.as_ref().is_none_or(|it| !known.has_left(&it.receipt.key));
+        let fetch =
+            async |(id, ending): (Id, Option<Box<Ending>>)| match ending.filter(|it| counts(it)) {
+                Some(ending) => (id, Ok(Evidence::Read(ending))),
+                None => (id, Box::pin(self.fetch(committee, id)).await),
+            };
         let mut all = stream::iter(approvals).map(fetch).buffered(FETCHES_AT_ONCE);
         while let Some((id, evidence)) = all.next().await {
             let claim = self.claim(id, evidence, &mut past).await;
@@ -256,6 +262,7 @@ impl<'a, H: Host> Prover<'a, H> {
 
     async fn fetch(&self, committee: Name, id: Id) -> Result<Evidence> {
         let certificate = self.host.client().certificate(committee, id).await?;
+        self.host.client().reader().check_present(&certificate.receipt.key)?;
         Ok(Evidence::Fetched(certificate.into()))
     }
 

@@ -193,6 +193,13 @@ impl Chain {
         Ok(Self { links, receipt, live, time_receipts, births: Vec::new() })
     }
 
+    /// Gives a page another node's receipt.
+    pub fn sign_anew(&mut self, sign: impl FnOnce(&[u8]) -> Receipt) {
+        if let Some(last) = self.links.last() {
+            self.receipt = sign(&Self::receipt_message(last.epoch()));
+        }
+    }
+
     /// The same chain with those of `births` that its links need.
     pub fn with_births(self, births: &[Birth]) -> Self {
         let named = self.links.iter().rev().filter_map(|link| link.generation_id());
@@ -424,12 +431,19 @@ impl Certificate {
             vote(Choice::Approve),
             vote(Choice::Reject),
             vote(Choice::Withdraw),
-            Self::dated(
-                Self::receipt_message(open, captured, self.opened_ms, self.outcome),
-                self.votes().map(|(_, by)| by),
-                &self.voted_ms,
-            ),
+            self.receipted(),
         ])
+    }
+
+    fn receipted(&self) -> Vec<u8> {
+        let plain =
+            Self::receipt_message(&self.open.body, &self.epoch, self.opened_ms, self.outcome);
+        Self::dated(plain, self.votes().map(|(_, by)| by), &self.voted_ms)
+    }
+
+    /// Gives it another node's receipt.
+    pub fn sign_anew(&mut self, sign: impl FnOnce(&[u8]) -> Receipt) {
+        self.receipt = sign(&self.receipted());
     }
 
     /// The receipt's is the last.

@@ -95,6 +95,7 @@ impl Session {
                 Outcome::Approved => self.attested(committee).await?,
                 _ => self.live_now(committee).await?,
             };
+            self.client()?.reader().check_present(&certificate.receipt.key)?;
             // A long chain can outlast a permit, so the next try does not read it again.
             if pin.head() != view.epoch {
                 pin = Committee::trusting(view.epoch.clone());

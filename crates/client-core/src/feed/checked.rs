@@ -40,6 +40,8 @@ pub struct CheckedPage {
     pub(super) is_caught_up: bool,
     pub(super) notes: Notes,
     pub(super) left: VecDeque<Entry>,
+    /// How many keys had left the fleet when its receipts were last judged.
+    departures: usize,
 }
 
 #[derive(Debug)]
@@ -127,7 +129,37 @@ impl CheckedPage {
             };
             left.push_back(Entry { id, bookmark, committee, is_approval, certificate });
         }
-        Ok(Self { shard, bookmark, is_caught_up, notes, left })
+        Ok(Self { shard, bookmark, is_caught_up, notes, left, departures: 0 })
+    }
+
+    /// Fetches each certificate again whose receipt is by a key that has left. Returns whether there was any.
+    pub(super) async fn renew_receipts(
+        &mut self,
+        reader: &Reader<impl Service>,
+    ) -> Result<bool, Error> {
+        let known = reader.learned();
+        if known.departures() == self.departures {
+            return Ok(false);
+        }
+        let mut has_renewed = false;
+        for Entry { id, committee, certificate, .. } in self.left.iter_mut() {
+            let Some(old) = certificate.as_mut().ok().filter(|it| known.has_left(&it.receipt.key))
+            else {
+                continue;
+            };
+            let new = reader.certificate(committee, *id).await?;
+            reader.check_present(&new.receipt.key)?;
+            new.require_voters()?;
+            require!(
+                new.outcome == old.outcome,
+                "the feed has shown decision {id} as {} by a key that has left the fleet, but it is {}",
+                old.outcome,
+                new.outcome
+            );
+            (*old, has_renewed) = (new, true);
+        }
+        self.departures = known.departures();
+        Ok(has_renewed)
     }
 }
 

@@ -224,7 +224,12 @@ impl Payer {
         let Some(rest) = self.in_hand.front() else { return Ok(None) };
         let (shard, bookmark) = (rest.shard, rest.bookmark);
         self.pass(shard, rest.notes.gap)?;
-        let (count, waits) = self.read_for_page(reader).await?;
+        let (count, waits) = loop {
+            let read = self.read_for_page(reader).await?;
+            if !self.in_hand[0].renew_receipts(reader).await? {
+                break read;
+            }
+        };
         let has_lost = waits.values().any(|it| it.wait == Some(Wait::Feed));
 
         let rest = &mut self.in_hand[0];
@@ -304,6 +309,9 @@ impl Payer {
                         break wait;
                     }
                 };
+                if reader.check_present(&certificate.receipt.key).is_err() {
+                    return Ok(None);
+                }
                 let clearance = committee.clearance(&certificate, wait == Some(Wait::Thaw));
                 let certificate = certificate.marked(clearance);
                 match clearance {
@@ -382,7 +390,7 @@ impl Payer {
         };
         reader.check_live(committee, &known, &live).await?;
         let revocation = live.revocation;
-        let wait = Word::of(&committee.head(), live)?.wait(Some(&after));
+        let wait = Word::of(&committee.head(), live, &reader.learned())?.wait(Some(&after));
         if wait != Some(Wait::Feed) {
             return Ok(Reading { wait, revocation });
         }

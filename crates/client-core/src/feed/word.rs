@@ -3,7 +3,7 @@
 //! Each keeps its own queue, one in a line of text and one in a database. Just before either starts an
 //! approval, new or held since a freeze, it reads the committee and asks [`Word::wait`].
 
-use crate::{Held, Live};
+use crate::{Held, Learned, Live};
 use quorate_crypto::Hash;
 use quorate_planted::planted;
 use quorate_protocol::reply::Revocation;
@@ -30,6 +30,8 @@ pub struct Word {
     pub generation: Generation,
     /// That generation's id. A lost generation may have had its number.
     pub generation_id: Option<GenerationId>,
+    /// The [departures](Learned::departures) that were known after the read.
+    pub departures: usize,
 }
 
 /// What all of a committee's approvals wait for. They keep their order meanwhile.
@@ -44,7 +46,7 @@ pub enum Wait {
 
 impl Word {
     /// That of a `read` which has verified the chain up to `live`. It fails if that read cannot tell.
-    pub fn of(live: &Epoch, read: Live) -> Result<Self, Failure> {
+    pub fn of(live: &Epoch, read: Live, roster: &Learned) -> Result<Self, Failure> {
         let Live { generation, generation_id, revocation, .. } = read;
         let (number, hash) = (live.number(), live.hash());
         let (is_frozen, is_revoking) = (
@@ -52,7 +54,16 @@ impl Word {
             Revocation::holds(revocation)?,
         );
         let is_restored = revocation == Some(Revocation::Lost);
-        Ok(Self { number, hash, is_frozen, is_revoking, is_restored, generation, generation_id })
+        Ok(Self {
+            number,
+            hash,
+            is_frozen,
+            is_revoking,
+            is_restored,
+            generation,
+            generation_id,
+            departures: roster.departures(),
+        })
     }
 
     /// Whether every approval must [wait for a thaw](Wait::Thaw).

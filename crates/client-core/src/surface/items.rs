@@ -186,6 +186,7 @@ impl Reader<Host> {
             Outcome::Approved => self.attested(of).await?.0.revocation,
             _ => None,
         };
+        self.check_present(&proof.receipt.key)?;
         let clearance = of.clearance(&proof, Revocation::holds(revocation)?);
         let held = of.held(&proof, revocation);
         Ok(Some(Ending { proof: proof.marked(clearance), roster, clearance, held }))

@@ -57,8 +57,7 @@ impl Challenge {
         require!(is_fresh, "it answers another request");
         require!(attestation.fleet == known.fleet.id, "it is from another fleet");
         check_giver(&known.trust, &attestation.receipt)?;
-        let has_left = known.departed.contains(key) && !planted!("payer-takes-a-retired-key");
-        require!(!has_left, "it is signed by {key}, which has left the fleet");
+        require!(!known.has_left(key), "it is signed by {key}, which has left the fleet");
         if !verifier.verify(&[Claim { key, message: &attestation.message(), signature }])[0] {
             return Err(ProofError::BadSignature(*key).into());
         }

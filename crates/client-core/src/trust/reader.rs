@@ -8,7 +8,9 @@ use futures_util::future::try_join;
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Receipt, Trust};
-use quorate_protocol::{Epoch, EpochNumber, Id, LinkError, MAX_PAGE, Name, Open, Proposal, Signed};
+use quorate_protocol::{
+    Epoch, EpochNumber, Failure, Id, LinkError, MAX_PAGE, Name, Open, Proposal, Signed, Unknown,
+};
 use std::sync::Arc;
 
 /// Verified reads from one network. A future that is dropped leaves everything sound.
@@ -33,6 +35,23 @@ impl<S: Service> Reader<S> {
             self.service.learn_roster(&self.roster, key, Learned::has_judged).await?;
         }
         Ok(self.roster.learned().trust)
+    }
+
+    /// What is known of the roster now.
+    pub fn learned(&self) -> Learned {
+        self.roster.learned()
+    }
+
+    /// Fails if `giver` has left the fleet, since its receipt could then be anyone's. Any node gives another, so
+    /// the failure says to try again. A payer asks this after its attestation, which may tell of a departure.
+    pub fn check_present(&self, giver: &PublicKey) -> Result<(), Failure> {
+        if !self.roster.learned().has_left(giver) {
+            return Ok(());
+        }
+        let reason = format!(
+            "the receipt is by {giver}, which has left the fleet and may be in anyone's hands; fetch the proof again"
+        );
+        Err(Unknown::Disconnected { reason }.into())
     }
 
     /// What to save beside a proof, so that it verifies offline against any cluster file of this
@@ -81,8 +100,7 @@ impl<S: Service> Reader<S> {
     /// which a stranger can make thousands. So it is good only for passing a committee over.
     pub(super) async fn receipted_genesis(&self, name: Name) -> Result<Hash, Error> {
         let page = self.page(name, 1, 1, false).await?;
-        let trust = self.trust_for(&page.receipt).await?;
-        check_giver(&trust, &page.receipt)?;
+        let trust = self.trust_for_page(&page).await?;
         page.check_receipts(&trust)?;
         let first = page.links[0].epoch();
         require!(first.network() == trust.network, "the epoch is not one of this network");
@@ -371,8 +389,15 @@ impl<S: Service> Reader<S> {
     }
 
     async fn verify_page(&self, page: &Chain, parent: Option<&Epoch>) -> Result<Arc<Epoch>, Error> {
-        let trust = self.trust_for(&page.receipt).await?;
-        check_giver(&trust, &page.receipt)?;
+        let trust = self.trust_for_page(page).await?;
         Ok(page.verify_page(&trust, parent, &self.verifier)?)
+    }
+
+    /// A key that has left could vouch for a rotation that was signed and never ran, and a pin keeps that for good.
+    async fn trust_for_page(&self, Chain { receipt, .. }: &Chain) -> Result<Arc<Trust>, Error> {
+        let trust = self.trust_for(receipt).await?;
+        check_giver(&trust, receipt)?;
+        self.check_present(&receipt.key)?;
+        Ok(trust)
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::lock;
 use quorate_crypto::{Hash, PublicKey};
+use quorate_planted::planted;
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{ProofError, Trust};
@@ -61,8 +62,8 @@ pub struct Learned {
     /// Trusted keys that no node's history showed, as with those of a restored fleet.
     unlisted: Arc<BTreeSet<PublicKey>>,
     pub(super) fleet: Arc<Fleet>,
-    /// Keys whose attestations do not count.
-    pub(super) departed: Arc<BTreeSet<PublicKey>>,
+    /// Keys on whose word nobody acts. Their old receipts count only in an audit.
+    departed: Arc<BTreeSet<PublicKey>>,
     /// The version of the roster that the last attestation named.
     mentioned: u64,
     /// The last such version for which the nodes were asked, so that they are not asked at each payment.
@@ -70,6 +71,16 @@ pub struct Learned {
 }
 
 impl Learned {
+    /// Whether `key` was a node's and has left the fleet, so that it may be in anyone's hands.
+    pub fn has_left(&self, key: &PublicKey) -> bool {
+        self.departed.contains(key) && !planted!("payer-takes-a-retired-key")
+    }
+
+    /// How many keys have left. A receipt that was judged when there were fewer must be judged again.
+    pub fn departures(&self) -> usize {
+        self.departed.len()
+    }
+
     pub(super) fn has_mentioned(&self) -> bool {
         self.history.as_ref().map_or(0, |it| it.version()) >= self.mentioned
     }

@@ -266,6 +266,7 @@ impl Service {
             is_restored: it.frozen_since.is_some() && it.epoch % 4 == 3,
             generation: generation(cuts),
             generation_id: Some(generation_id(cuts)),
+            departures: 0,
         };
         it.is_pinned.then_some(word).ok_or(Trouble::Unpinned)
     }

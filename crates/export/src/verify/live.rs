@@ -29,6 +29,7 @@ impl Verified {
         loop {
             let permit = permits.next(client).await?;
             let lives = attest(&reader, &names).await.map_err(read_error)?;
+            self.givers.iter().try_for_each(|it| reader.check_present(it))?;
             // Many approvals can take longer to judge than a permit lasts, so that is not done twice.
             if lives != judged_by {
                 let mut standings = BTreeMap::new();

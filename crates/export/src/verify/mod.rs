@@ -40,6 +40,8 @@ pub struct Verified {
     /// How many decisions are listed with no proof.
     pub unproven: usize,
     holds: Holds,
+    /// The keys that gave the certificates' receipts.
+    givers: BTreeSet<PublicKey>,
 }
 
 /// What has been verified about one committee.
@@ -99,8 +101,9 @@ impl Verified {
         is_for_paying: bool,
         progress: impl Fn(usize),
     ) -> Result<Self> {
-        let Verifier { mut committees, seen, latest, unproven, not_approved, holds, .. } =
-            Verifier::of(pins, cluster, paths, is_for_paying, progress)?;
+        let Verifier {
+            mut committees, seen, latest, unproven, not_approved, holds, givers, ..
+        } = Verifier::of(pins, cluster, paths, is_for_paying, progress)?;
         if is_for_paying && seen.is_empty() {
             return Err(usage("--approved needs a certificate, and these files hold none"));
         }
@@ -130,7 +133,17 @@ impl Verified {
         };
         let standings = committees.values().map(standing).collect::<Result<_>>()?;
         let (held, unvouched) = holds.judge(&standings)?;
-        Ok(Self { committees, seen, latest, not_approved, held, unvouched, unproven, holds })
+        Ok(Self {
+            committees,
+            seen,
+            latest,
+            not_approved,
+            held,
+            unvouched,
+            unproven,
+            holds,
+            givers,
+        })
     }
 
     /// What a spreadsheet of the same files needs.

@@ -51,6 +51,7 @@ pub struct Verifier<'a> {
     trust: Trust,
     /// Keys on whose receipt nothing is to be paid.
     departed: BTreeSet<PublicKey>,
+    pub givers: BTreeSet<PublicKey>,
     signatures: BulkVerifier,
     section: Contents,
     pub committees: BTreeMap<Name, Findings>,
@@ -74,6 +75,7 @@ impl<'a> Verifier<'a> {
             pins,
             trust: pins.offline_trust(cluster),
             departed: if is_for_paying { pins.departed_keys(cluster) } else { BTreeSet::new() },
+            givers: BTreeSet::new(),
             signatures: BulkVerifier::default(),
             section: Contents::default(),
             committees: BTreeMap::new(),
@@ -274,6 +276,7 @@ impl<'a> Verifier<'a> {
                 certificate.receipt.key
             )));
         }
+        self.givers.insert(certificate.receipt.key);
         if outcome != Outcome::Approved {
             self.not_approved = Some(outcome);
         }

@@ -202,8 +202,47 @@ fn an_attestation_by_a_retired_key_pays_nothing() {
     file.retired_keys.push(std::mem::replace(&mut file.nodes[0].key, successor));
     desk.write("retired.toml", file.to_toml());
     let options = format!("treasury {id} -c retired.toml --genesis {genesis}");
-    desk.ok(&format!("{PAYER} decision show {options}"));
+    desk.exits(UNKNOWN, &format!("{PAYER} decision show {options}"), "has left the fleet");
+    desk.ok(&format!(
+        "{PAYER} decision show treasury {id} -c net/cluster.toml --genesis {genesis}"
+    ));
     desk.exits(UNKNOWN, &format!("{PAYER} decision wait {options}"), "has left the fleet");
+}
+
+/// The payers' file still lists the removed node, so only the true attestation tells them that it has left.
+#[test]
+fn nothing_is_paid_on_a_receipt_that_a_balancer_signs_with_a_key_that_has_left() {
+    static FORGED: OnceLock<pb::Endorsement> = OnceLock::new();
+    static IS_FORGING: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+    let forge = |response: &mut pb::Response| match kind(response) {
+        Some(Kind::Certificate(it)) if IS_FORGING[0].load(SeqCst) => {
+            it.receipt = FORGED.get().cloned()
+        }
+        Some(Kind::Outcomes(page)) if IS_FORGING[1].load(SeqCst) => {
+            let proofs = page.endings.iter_mut().flat_map(|it| &mut it.proof);
+            proofs.for_each(|it| it.receipt = FORGED.get().cloned());
+        }
+        _ => {}
+    };
+    let desk = treasury("--nodes 2 --replicas 1 --shards 1");
+    let _balancer = serve_relay(&desk, "old.toml", |_| true, forge);
+    let key = desk.path("net/nodes/1/node.key");
+    let stolen = quorate_keys::read_secret_key(key, quorate_keys::no_passphrase).unwrap();
+    desk.ok("quorate cluster remove --dir net 1");
+    let payers = Payers::new(desk);
+    let mut proof: serde_json::Value =
+        serde_json::from_str(&payers.desk.read("proof.json")).unwrap();
+    let mut forged: Certificate = serde_json::from_value(proof.clone()).unwrap();
+    forged.sign_anew(|message| Endorsement::new(&stolen, message));
+    FORGED.set(forged.receipt.clone().to_wire()).unwrap();
+
+    // A feed that is read from a removed leader looks the same, so its payers fetch each certificate again.
+    IS_FORGING[1].store(true, SeqCst);
+    payers.expect("old.toml", 0, "");
+    IS_FORGING[0].store(true, SeqCst);
+    proof["receipt"] = serde_json::json!(forged.receipt);
+    payers.desk.write("proof.json", proof.to_string());
+    payers.expect("old.toml", UNKNOWN, "has left the fleet");
 }
 
 /// The cluster file still lists the removed node. A payer that has had no true attestation since the removal

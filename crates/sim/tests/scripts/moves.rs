@@ -344,3 +344,26 @@ fn an_old_log_does_not_outrank_a_move_by_the_learners_that_it_has_counted() {
         assert_eq!(script.outcome(0, &item), Ok(Outcome::Approved), "{others} others");
     }
 }
+
+/// Nobody acts on the receipts of a key that has left, so a freeze would otherwise wait for the move.
+#[test]
+fn a_member_gives_its_own_receipts_while_a_removed_node_still_leads() {
+    let mut script = Script::new(Scenario::calm(5, 1, 1));
+    let (open, vote) = script.decision(0);
+    let Request::Vote(Vote { id, .. }) = vote else { unreachable!() };
+    script.insist(0, open).unwrap();
+    let (leader, committee) = (script.replicas(0)[0], script.name);
+    let asked = script.others(&[leader])[0];
+    let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: vec![leader] };
+    script.order(asked, removal).unwrap();
+    let (trust, own) = (script.world.charter.trust(), quorate_sim::node(asked).key);
+
+    let read = Request::Chain { committee, from: 1, limit: 1, times: true };
+    let Ok(Reply::Chain(chain)) = script.insist(asked, read) else { panic!() };
+    let read = Request::Certificate { committee, id, generation_id: None, times: true };
+    let Ok(Reply::Certificate(proof)) = script.insist(asked, read) else { panic!() };
+    assert_eq!(script.replicas(asked)[0], leader, "the shard has moved too soon for this test");
+    assert_eq!([chain.receipt.key, proof.receipt.key], [own; 2]);
+    let epoch = chain.verify_any_genesis(&trust).unwrap();
+    assert_eq!(proof.verify(&trust, &epoch, &Default::default()), Ok(Outcome::Open));
+}
