@@ -1,14 +1,16 @@
 //! A user's desk: an empty folder, a home of its own, and the real binary on the path.
 #![allow(dead_code, reason = "each test file uses its own part")]
 
+mod deadline;
 mod states;
 mod transcript;
 
+use deadline::Deadline;
 use quorate_cluster::LocalCluster;
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 use std::{env, fs, io};
@@ -63,11 +65,18 @@ impl Drop for Running {
 }
 
 /// Stops the cluster in `net/`, if there is one, when dropped.
-pub struct Desk(tempfile::TempDir);
+pub struct Desk(tempfile::TempDir, Deadline);
 
 impl Desk {
     pub fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        let folder = tempfile::tempdir().unwrap();
+        let deadline = Deadline::start(folder.path().canonicalize().unwrap());
+        Self(folder, deadline)
+    }
+
+    /// For a test of a hang, which should fail sooner than the common deadline would end it.
+    pub fn expect_end_within(&self, limit: Duration) {
+        self.1.set(limit);
     }
 
     /// With a cluster, and a key and a profile for each of `people`.
@@ -119,7 +128,16 @@ impl Desk {
             self.shell(script).stdout(writer.try_clone().unwrap()).stderr(writer).spawn().unwrap();
         let mut output = String::new();
         reader.read_to_string(&mut output).unwrap();
-        (child.wait().unwrap().code().unwrap_or(-1), output)
+        let code = child.wait().unwrap().code().unwrap_or(-1);
+        self.1.check(script, || output.clone());
+        (code, output)
+    }
+
+    #[track_caller]
+    fn output(&self, script: &str) -> Output {
+        let output = self.shell(script).output().unwrap();
+        self.1.check(script, || format!("{output:?}"));
+        output
     }
 
     #[track_caller]
@@ -140,7 +158,7 @@ impl Desk {
     /// Runs one command with `--yes --json`.
     #[track_caller]
     pub fn json(&self, command: &str) -> Value {
-        let output = self.shell(&format!("{command} --yes --json")).output().unwrap();
+        let output = self.output(&format!("{command} --yes --json"));
         assert!(
             output.status.success(),
             "`{command}`: {}",
@@ -159,7 +177,7 @@ impl Desk {
     #[track_caller]
     pub fn id_with_life(&self, command: &str, seconds: u64) -> String {
         let (start, full) = (Instant::now(), format!("{command} --life {seconds}s --yes --json"));
-        let output = self.shell(&full).output().unwrap();
+        let output = self.output(&full);
         let said: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
         let failure = said.get("failure").unwrap_or(&said);
         let has_expired = failure["details"]["tally"]["outcome"] == "expired";
