@@ -1,4 +1,4 @@
-//! The rolling upgrade from the last release's own binary. `.ci/last-release` builds that, and runs this.
+//! Rolling upgrades from the last two releases' own binaries. `.ci/last-release` builds those, and runs this.
 
 #[path = "last_release/clients.rs"]
 mod clients;
@@ -18,22 +18,75 @@ mod rolling;
 
 use harness::{BINARY, Network, run, until};
 use quorate_cluster::LocalCluster;
-use quorate_protocol::fleet::{LEVEL, OLDEST_LEVEL};
+use quorate_protocol::fleet::{LEVEL, Level};
 use rolling::{Release, roll_forward_back_and_forward_and_finish};
 use std::path::Path;
 
+/// An earlier release that can run beside this one.
+#[derive(Clone, Copy)]
+struct Old {
+    version: &'static str,
+    level: Level,
+}
+
+const OLDEST: Old = Old { version: "0.9.0", level: 7 };
+const LAST: Old = Old { version: "0.10.0", level: 8 };
+
+impl Old {
+    fn file(self, name: &str) -> String {
+        let all = std::env::var("QUORATE_RELEASES").expect("it names the folder of the releases");
+        format!("{all}/{}/{name}", self.version)
+    }
+
+    /// It has that release's package.
+    fn python(self) -> String {
+        self.file("venv/bin/python")
+    }
+
+    /// A shell in `dir`, in which `$old` is that release's `quorate` and `$new` is this one's.
+    /// It gives what the script printed.
+    fn shell_in(self, dir: &Path) -> impl Fn(&str) -> String + use<> {
+        let (old, dir) = (self.file("quorate"), dir.to_owned());
+        move |script: &str| {
+            let setting =
+                "export QUORATE_HOME=home QUORATE_CLUSTER=cluster.toml; old=$0 new=$1; set -e";
+            run("sh", &["-c", &format!("{setting}; {script}"), &old, BINARY], &dir)
+        }
+    }
+
+    /// A fleet of that release, and a [shell](Self::shell_in) in its directory.
+    fn fleet(self, options: &str) -> (Network, impl Fn(&str) -> String + use<>) {
+        let dir = tempfile::tempdir().unwrap();
+        let sh = self.shell_in(dir.path());
+        sh(&format!(r#""$old" cluster up --dir . {options}"#));
+        (Network::of(LocalCluster::open(BINARY.as_ref(), dir.path()).unwrap(), dir), sh)
+    }
+}
+
 #[test]
 fn a_fleet_of_the_last_release_rolls_forward_back_and_forward_and_finishes_under_load() {
-    let last = std::env::var("QUORATE_LAST_RELEASE").expect("it names the last release's binary");
-    let (network, _) = fleet_of_the_last_release("--nodes 5 --shards 4");
-    let old = Release { command: format!("'{last}'"), level: OLDEST_LEVEL };
+    roll_from(LAST);
+}
+
+#[test]
+fn so_does_a_fleet_of_the_release_before() {
+    roll_from(OLDEST);
+}
+
+fn roll_from(old: Old) {
+    let (network, _) = old.fleet("--nodes 5 --shards 4");
+    let old = Release { command: format!("'{}'", old.file("quorate")), level: old.level };
     let new = Release { command: "quorate".into(), level: LEVEL };
     roll_forward_back_and_forward_and_finish(&network, &old, &new);
 }
 
 #[test]
-fn no_backup_replaces_the_way_back_to_the_last_release() {
-    let (_network, sh) = fleet_of_the_last_release("--nodes 1 --shards 1");
+fn no_backup_replaces_the_way_back_to_an_earlier_release() {
+    [OLDEST, LAST].into_iter().for_each(keep_the_way_back);
+}
+
+fn keep_the_way_back(old: Old) {
+    let (_network, sh) = old.fleet("--nodes 1 --shards 1");
     sh(
         r#""$old" fleet backup --out backup; "$new" cluster down --dir .; "$new" cluster up --dir ."#,
     );
@@ -49,29 +102,13 @@ fn no_backup_replaces_the_way_back_to_the_last_release() {
     );
 }
 
-/// A shell in `dir`, in which `$old` is the last release's `quorate` and `$new` is this one's.
-/// It gives what the script printed.
-fn shell_in(dir: &Path) -> impl Fn(&str) -> String + use<> {
-    let last = std::env::var("QUORATE_LAST_RELEASE").expect("it names the last release's binary");
-    let dir = dir.to_owned();
-    move |script: &str| {
-        let setting =
-            "export QUORATE_HOME=home QUORATE_CLUSTER=cluster.toml; old=$0 new=$1; set -e";
-        run("sh", &["-c", &format!("{setting}; {script}"), &last, BINARY], &dir)
-    }
-}
-
-/// A fleet of the last release, and a [shell](shell_in) in its directory.
-fn fleet_of_the_last_release(options: &str) -> (Network, impl Fn(&str) -> String + use<>) {
-    let dir = tempfile::tempdir().unwrap();
-    let sh = shell_in(dir.path());
-    sh(&format!(r#""$old" cluster up --dir . {options}"#));
-    (Network::of(LocalCluster::open(BINARY.as_ref(), dir.path()).unwrap(), dir), sh)
-}
-
 #[test]
-fn a_shard_that_is_rebuilt_onto_nodes_of_the_last_release_starts() {
-    let (network, sh) = fleet_of_the_last_release("--nodes 7 --replicas 3 --shards 1");
+fn a_shard_that_is_rebuilt_onto_nodes_of_an_earlier_release_starts() {
+    [OLDEST, LAST].into_iter().for_each(rebuild_onto);
+}
+
+fn rebuild_onto(old: Old) {
+    let (network, sh) = old.fleet("--nodes 7 --replicas 3 --shards 1");
     let [a, b, survivor] = *network.cluster.charter().roster().founding_replicas(0) else {
         panic!()
     };

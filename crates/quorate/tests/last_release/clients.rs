@@ -1,14 +1,14 @@
-//! The last release's command line and Python package, against today's nodes at both of their levels.
+//! Earlier releases' command lines and Python packages, against today's nodes at the old level and the new.
 
-use crate::fleet_of_the_last_release;
 use crate::harness::until;
+use crate::{LAST, OLDEST, Old};
 
 const PAYER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/last_release/client.py");
 const KEYS: &str = "-k a.key -k b.key -y";
 
 /// Decides, pays, rotates, watches and exports in this committee, with pins that only that release has written.
-fn use_committee(sh: impl Fn(&str) -> String, name: &str, round: &str) {
-    let python = std::env::var("QUORATE_LAST_PYTHON").expect("it has the last release's package");
+fn use_committee(old: Old, sh: impl Fn(&str) -> String, name: &str, round: &str) {
+    let python = old.python();
     let said = sh(&format!(
         r#"genesis=$("$new" committee show {name} --json | sed -n 's/.*"genesis": *"\([0-9a-f]*\)".*/\1/p' | head -1)
         export QUORATE_HOME=old-home
@@ -29,21 +29,25 @@ fn use_committee(sh: impl Fn(&str) -> String, name: &str, round: &str) {
 
 #[test]
 fn they_decide_pay_and_rotate_before_the_upgrade_is_finished_and_after() {
-    let (network, sh) = fleet_of_the_last_release("--nodes 3 --shards 2");
+    [OLDEST, LAST].into_iter().for_each(decide_pay_and_rotate);
+}
+
+fn decide_pay_and_rotate(old: Old) {
+    let (network, sh) = old.fleet("--nodes 3 --shards 2");
     let found = |by: &str, name: &str| {
         sh(&format!(r#""${by}" committee found {name} a.pub b.pub --threshold 2 {KEYS}"#));
     };
     sh(r#""$old" key generate a.key; "$old" key generate b.key; "$old" cluster down --dir ."#);
     network.heal();
     found("old", "early");
-    use_committee(&sh, "early", "at-7");
+    use_committee(old, &sh, "early", "before");
 
     network.quorate("fleet status --healthy --wait 5min");
     network.quorate("fleet finish-upgrade --key fleet/operator.key --yes");
     until("the upgrade is finished", || !network.quorate("fleet status").contains("upgrade"));
     found("new", "late");
-    use_committee(&sh, "early", "at-8");
-    use_committee(&sh, "late", "at-8");
+    use_committee(old, &sh, "early", "after");
+    use_committee(old, &sh, "late", "after");
 }
 
 const READER: &str = "import sys, quorate
@@ -58,13 +62,17 @@ with client.feed(committee='plain', pinned=[committee]) as feed:
 /// The committee `plain` has no policy and no stoppers. Its neighbour in the shard has stopped a decision.
 #[test]
 fn they_pay_every_approval_amid_reasons_stops_and_deferred_votes() {
-    let (network, sh) = fleet_of_the_last_release("--nodes 3 --shards 1");
+    [OLDEST, LAST].into_iter().for_each(pay_every_approval);
+}
+
+fn pay_every_approval(old: Old) {
+    let (network, sh) = old.fleet("--nodes 3 --shards 1");
     sh(r#"for it in a b c; do "$old" key generate $it.key; done; "$old" cluster down --dir ."#);
     network.heal();
     network.quorate("fleet status --healthy --wait 5min");
     network.quorate("fleet finish-upgrade --key fleet/operator.key --yes");
     until("the upgrade is finished", || !network.quorate("fleet status").contains("upgrade"));
-    let python = std::env::var("QUORATE_LAST_PYTHON").expect("it has the last release's package");
+    let python = old.python();
     let said = sh(&format!(
         r#""$new" committee found plain a.pub b.pub c.pub --threshold 2 {KEYS} -k c.key
         "$new" committee found strict a.pub b.pub --threshold 2 --stopper b {KEYS}

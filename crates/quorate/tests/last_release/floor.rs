@@ -1,7 +1,7 @@
-//! A fleet that the last release runs at level 6: no new node raises it, and the migration does.
+//! A fleet that release 0.9.0 runs at level 6: no new node raises it, and the migration does.
 
+use crate::OLDEST;
 use crate::harness::{BINARY, Committee, Network, until};
-use crate::shell_in;
 use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_protocol::checked;
 use serde_json::{Map, Value};
@@ -28,7 +28,7 @@ pub fn fleet_at_level_6(nodes: u32) -> (Network, impl Fn(&str) -> String + use<>
     let options = LocalOptions { nodes, replicas: 3, shards: Some(2), ..LocalOptions::default() };
     let cluster = LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap();
     (0..nodes).for_each(|id| lower_to_level_6(dir.path(), id));
-    let sh = shell_in(dir.path());
+    let sh = OLDEST.shell_in(dir.path());
     let network = Network::of(cluster, dir);
     sh(r#""$old" cluster up --dir ."#);
     (network, sh)
@@ -43,7 +43,7 @@ impl Network {
 
 /// Of two nodes, either may be the one that calls. So the new node is tried as the first and as the last.
 #[test]
-fn a_new_node_raises_no_fleet_at_level_6_and_nor_does_the_last_release_on_its_files() {
+fn a_new_node_raises_no_fleet_at_level_6_and_nor_does_release_0_9_on_its_files() {
     let (network, sh) = fleet_at_level_6(3);
     for id in [0, 2] {
         sh(&format!(r#""$old" fleet can-stop {id} --wipe --wait 5min"#));

@@ -1,13 +1,13 @@
-//! Foundings go on at every stage of the rolling upgrade, and the last release reads the new ones.
+//! Foundings go on at every stage of the rolling upgrade, and release 0.9.0 reads the new ones.
 
-use crate::fleet_of_the_last_release;
+use crate::OLDEST;
 use crate::harness::{BINARY, Network, until};
 use quorate_cluster::LocalCluster;
 
 #[test]
-fn both_releases_found_until_the_upgrade_is_finished_and_the_last_reads_all_that_is_founded() {
+fn both_releases_found_until_the_upgrade_is_finished_and_the_older_reads_all_that_is_founded() {
     // With a shard for each node to lead, and these many names, leaders of both releases get foundings.
-    let (network, sh) = fleet_of_the_last_release("--nodes 3 --replicas 3 --shards 3");
+    let (network, sh) = OLDEST.fleet("--nodes 3 --replicas 3 --shards 3");
     sh(r#""$old" key generate a.key"#);
     let found = |by: &str, name: &str| {
         format!(r#""${by}" committee found {name} a.pub --threshold 1 -k a.key -y --timeout 60s"#)
@@ -27,7 +27,7 @@ fn both_releases_found_until_the_upgrade_is_finished_and_the_last_reads_all_that
 
     sh(r#""$new" fleet finish-upgrade -k fleet/operator.key -y"#);
     let mut names = (0..).map(|nth| format!("late-{nth}"));
-    until("the last release may no longer found", || {
+    until("release 0.9.0 may no longer found", || {
         let said = sh(&format!("{} 2>&1 || true", found("old", &names.next().unwrap())));
         said.contains("make it with a client of 0.10.0")
     });
@@ -55,22 +55,22 @@ const GO_BACK: &str = r#"
     "$old" cluster up --dir $dir; "$old" fleet status --healthy --wait 5min"#;
 const REMOVE: &str =
     r#""$old" rotation propose young --remove c --routine --approve -k a.key -k b.key -y"#;
-/// Prints the exit code of the last release's payer, which is 11 for an approval that it holds.
+/// Prints the exit code of release 0.9.0's payer, which is 11 for an approval that it holds.
 const THAW_AND_PAY: &str = r#"
     "$old" rotation propose young --unfreeze --approve -k a.key -k b.key -y
     id=$(sed -n 's/.*"id": *"\([0-9a-f]*\)".*/\1/p' rent.json | head -1)
     code=0; "$old" decision wait young $id || code=$?; echo $code"#;
 
 #[test]
-fn the_last_release_holds_for_a_key_that_leaves_in_a_freeze_in_a_committee_that_this_one_founded() {
-    let (_network, sh) = fleet_of_the_last_release("--nodes 1 --shards 1");
+fn release_0_9_holds_for_a_key_that_leaves_in_a_freeze_in_a_committee_that_this_one_founded() {
+    let (_network, sh) = OLDEST.fleet("--nodes 1 --shards 1");
     let said = sh(&["dir=.", FOUND, GO_BACK, REMOVE, THAW_AND_PAY].join("\n"));
     assert_eq!(said.lines().last(), Some("11"), "{said}");
 }
 
 /// A restored fleet takes only foundings with a stamp. It gives a shell in which `$dir` is that fleet.
 fn restored_fleet() -> ([Network; 2], impl Fn(&str) -> String) {
-    let (first, sh) = fleet_of_the_last_release("--nodes 1 --shards 1");
+    let (first, sh) = OLDEST.fleet("--nodes 1 --shards 1");
     sh(r#""$old" fleet backup --out backup; "$old" cluster down --dir .
         "$old" cluster restore --from backup --dir two"#);
     let cluster = LocalCluster::open(BINARY.as_ref(), &first.dir.path().join("two")).unwrap();
@@ -92,7 +92,7 @@ fn where_a_founding_needs_a_stamp_an_upgraded_node_lets_no_key_leave_so() {
 /// The next two tests are the executions of "A founding before `finish-upgrade`" in `docs/promises.md`.
 #[test]
 fn a_founding_with_no_stamp_is_the_same_request_to_the_same_disks_whether_it_is_new_or_a_thiefs() {
-    let (first, sh) = fleet_of_the_last_release("--nodes 1 --shards 1");
+    let (first, sh) = OLDEST.fleet("--nodes 1 --shards 1");
     sh(r#"for who in a b c; do "$old" key generate $who.key; done
         "$old" committee found young a.pub b.pub c.pub --threshold 2 --out founding.json
         "$old" sign founding.json -k a.key -k b.key -k c.key -y
@@ -121,8 +121,8 @@ fn a_founding_with_no_stamp_is_the_same_request_to_the_same_disks_whether_it_is_
 }
 
 #[test]
-fn the_last_release_alone_treats_a_stamped_committee_as_one_of_its_own_that_has_revoked_a_key() {
-    let by_the_last_release = FOUND
+fn release_0_9_alone_treats_a_stamped_committee_as_one_of_its_own_that_has_revoked_a_key() {
+    let by_release_0_9 = FOUND
         .replace(r#""$new" committee found"#, r#""$old" committee found"#)
         .replace("for who in a b c", "for who in a b c stranger")
         .replace("--pardon lost", "--revoke stranger.pub");
@@ -131,8 +131,8 @@ fn the_last_release_alone_treats_a_stamped_committee_as_one_of_its_own_that_has_
     let story = |found: &str| [found, GO_BACK, REMOVE, THAW_AND_PAY, pay_anew].join("\n");
     let (_networks, sh) = restored_fleet();
     let stamped = sh(&story(FOUND));
-    let (_network, sh) = fleet_of_the_last_release("--nodes 1 --shards 1");
-    let its_own = sh(&format!("dir=.\n{}", story(&by_the_last_release)));
+    let (_network, sh) = OLDEST.fleet("--nodes 1 --shards 1");
+    let its_own = sh(&format!("dir=.\n{}", story(&by_release_0_9)));
     for said in [stamped, its_own] {
         assert!(said.ends_with("\n0\n11\n"), "its payer pays, and this release's holds: {said}");
     }

@@ -50,7 +50,7 @@ fn the_last_order_names_and_holds_a_committee_that_was_founded_on_a_restored_fle
     assert!(!open("spared").contains("HELD"));
 
     // That release's Python does not say that it understands holds.
-    let python = std::env::var("QUORATE_LAST_PYTHON").expect("it has the last release's package");
+    let python = crate::OLDEST.python();
     let wait = format!(
         r#"genesis=$("$new" committee show late --json | sed -n 's/.*"genesis": *"\([0-9a-f]*\)".*/\1/p' | head -1)
         '{python}' -c "{WAIT}" "$genesis" 2>&1 && echo paid || true"#
