@@ -12,7 +12,7 @@ use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt};
 use quorate_client::{Client, Feed, FeedOptions, Permit};
 use quorate_crypto::BulkVerifier;
-use quorate_programs::{Guard, OwnChild};
+use quorate_programs::{Command, Guard, OwnChild};
 use quorate_protocol::attestation::MAX_ATTESTED;
 use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::{CommitteeView, GapCause, Outcome};
@@ -23,7 +23,6 @@ use std::ffi::OsString;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::process::Command;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 

@@ -1,15 +1,15 @@
 //! A process that outlives its parent, and then ends the programs that are left.
 
+use crate::launch::{Command, checked};
 use crate::orphans::OwnChild;
 use crate::processes::{end_sessions, keep_inhabited};
 use crate::tries::{Record, Tries};
 use rustix::process::Pid;
 use std::collections::{HashMap, HashSet};
 use std::io::{self, PipeWriter, Read, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::{Arc, LazyLock, Mutex};
-use std::{env, fs::File, process::Stdio, thread, time::Duration};
-use tokio::process::Command;
+use std::{env, ffi::OsStr, fs::File, process::Stdio, thread, time::Duration};
 
 /// How often the guard forgets the sessions that have emptied, whose ids may then be given out again.
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -47,16 +47,25 @@ pub struct Guard {
 
 impl Guard {
     /// `command` must call [`stand_guard`], and outlast the signals that ask a process to stop.
+    #[expect(unsafe_code, reason = "it runs code between a fork and an exec")]
     pub fn start(mut command: Command, locks: Option<Locks>) -> io::Result<(Self, OwnChild)> {
-        command.env_remove(TRIES);
+        command.variables.remove(OsStr::new(TRIES));
         if let Some(Locks { tries, .. }) = &locks {
             tries.clear()?;
-            command.env(TRIES, &tries.0);
+            command.variables.insert(TRIES.into(), tries.0.clone().into());
         }
         let (lock, programs) = locks.map(|it| (it.daemon, (it.programs, it.tries).into())).unzip();
         let (reader, writer) = io::pipe()?;
-        command.stdin(reader).stdout(lock.map_or(Stdio::null(), Stdio::from)).process_group(0);
-        Ok((Self { pipe: writer.into(), programs }, OwnChild::spawn(&mut command)?))
+        command.stdin(reader).stdout(lock.map_or(Stdio::null(), Stdio::from));
+        // SAFETY: it is one system call, which takes no pointer.
+        let child =
+            unsafe { command.launch(vec![], || checked(libc::setpgid(0, 0)).map(|_| true)) }?;
+        Ok((Self { pipe: writer.into(), programs }, child.expect("nothing refuses its start")))
+    }
+
+    /// What [`Self::tell`] writes to.
+    pub(crate) fn pipe(&self) -> RawFd {
+        self.pipe.as_raw_fd()
     }
 
     /// A lock of its own for one program, which can be lifted without the others.

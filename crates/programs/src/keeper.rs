@@ -15,56 +15,76 @@
 
 #![expect(unsafe_code, reason = "no safe interface forks, or waits for signals without a handler")]
 
-use libc::{c_int, c_uint, pid_t, sigset_t};
+use crate::launch::{checked, close_all_but};
+use libc::{c_int, pid_t};
+use rustix::process::Pid;
 use std::ffi::CStr;
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::{io, mem, ptr::null_mut};
+use std::{io, io::Read, mem};
 
 /// Makes this process the keeper, and returns only in the process that is to run the program.
+/// `begun` learns of the new session before that has a second process.
 /// The program's status is written to `report`, which is closed once the stand-in has gone.
 /// The keeper deletes the file `record` once nothing of the program is left.
 ///
+/// With `waits`, it returns only once the other two hold no file but `report`. So a program that stops its
+/// parent leaves nothing open, and no file is still being closed after this.
+///
 /// # Safety
 ///
-/// Call it only between a fork and an exec.
-pub(crate) unsafe fn step_in(report: BorrowedFd<'_>, record: Option<&CStr>) -> io::Result<()> {
+/// Call it only between a fork and an exec, with every signal blocked.
+pub(crate) unsafe fn step_in(
+    report: BorrowedFd<'_>,
+    record: Option<&CStr>,
+    waits: bool,
+    begun: impl FnOnce(Pid) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut settled, unsettled) = io::pipe()?;
     // SAFETY: these are system calls, and each pointer is to a local value.
     unsafe {
-        let (daemon, mut all, mut before) = (libc::getppid(), mem::zeroed(), mem::zeroed());
-        // It closes nothing. Once they have forked, the two could no longer say that Linux lacks this call.
-        close_from(c_uint::MAX)?;
+        let daemon = libc::getppid();
+        begun(Pid::from_raw_unchecked(checked(libc::setsid())?))?;
         checked(libc::prctl(libc::PR_SET_CHILD_SUBREAPER, 1))?;
-        libc::sigfillset(&mut all);
-        checked(libc::sigprocmask(libc::SIG_SETMASK, &all, &mut before))?;
         if let stand_in @ 1.. = checked(libc::fork())? {
-            settle_as(c"keeper", report);
+            settle_as(c"keeper", report, unsettled.as_raw_fd());
             keep(daemon, stand_in, record);
         }
         if let program @ 1.. = checked(libc::fork())? {
-            settle_as(c"stand-in", report);
-            stand_in_for(daemon, program, &all);
+            settle_as(c"stand-in", report, unsettled.as_raw_fd());
+            stand_in_for(daemon, program);
         }
         checked(libc::setpgid(0, 0))?;
-        checked(libc::sigprocmask(libc::SIG_SETMASK, &before, null_mut())).map(drop)
     }
+    drop(unsettled);
+    if waits { settled.read(&mut [0]).map(drop) } else { Ok(()) }
 }
 
-/// Leaves a copy of `file` open across the exec, above the numbers that a shell script uses.
-pub(crate) fn bequeath(file: c_int) -> io::Result<()> {
-    // SAFETY: it takes no pointer, and closes nothing.
-    checked(unsafe { libc::fcntl(file, libc::F_DUPFD, 10) }).map(drop)
+/// Leaves `file` open across the exec, above the numbers that a shell script uses.
+///
+/// # Safety
+///
+/// The caller never uses `file` again.
+pub(crate) unsafe fn bequeath(file: c_int) -> io::Result<()> {
+    // SAFETY: these take no pointer.
+    unsafe {
+        checked(libc::fcntl(file, libc::F_DUPFD, 10))?;
+        // The exec would close it, and that can wait for its volume.
+        libc::close(file);
+    }
+    Ok(())
 }
 
 /// The only file that the two keep open.
 const REPORT: c_int = 0;
 
-/// Takes a name that `killall quorate` does not match, and lets go of the daemon's files and the program's pipes.
-unsafe fn settle_as(name: &CStr, report: BorrowedFd<'_>) {
+/// Takes a name that `killall quorate` does not match, and lets go of its other files, of `last` last.
+unsafe fn settle_as(name: &CStr, report: BorrowedFd<'_>, last: c_int) {
     // SAFETY: the caller never returns to the code that owns those files.
     unsafe {
         libc::prctl(libc::PR_SET_NAME, name.as_ptr());
         libc::dup2(report.as_raw_fd(), REPORT);
-        _ = close_from(1);
+        _ = close_all_but(&[REPORT, last]);
+        libc::close(last);
     }
 }
 
@@ -102,12 +122,13 @@ unsafe fn keep(daemon: pid_t, mut stand_in: pid_t, record: Option<&CStr>) -> ! {
 }
 
 /// Passes signals on until the program has ended, and then reports its status.
-unsafe fn stand_in_for(daemon: pid_t, program: pid_t, all: &sigset_t) -> ! {
+unsafe fn stand_in_for(daemon: pid_t, program: pid_t) -> ! {
     // SAFETY: these are system calls, and each pointer is to a local value.
     unsafe {
-        let (mut status, mut about) = (0, mem::zeroed());
+        let (mut status, mut all, mut about) = (0, mem::zeroed(), mem::zeroed());
+        libc::sigfillset(&mut all);
         loop {
-            match libc::sigwaitinfo(all, &mut about) {
+            match libc::sigwaitinfo(&all, &mut about) {
                 libc::SIGCHLD if libc::waitpid(program, &mut status, libc::WNOHANG) == program => {
                     libc::write(REPORT, (&raw const status).cast(), size_of::<c_int>());
                     libc::_exit(0)
@@ -125,13 +146,4 @@ unsafe fn stand_in_for(daemon: pid_t, program: pid_t, all: &sigset_t) -> ! {
 fn is_outsider(sender: pid_t) -> bool {
     // SAFETY: it takes no pointer.
     sender == 0 || unsafe { ![-1, libc::getsid(0)].contains(&libc::getsid(sender)) }
-}
-
-unsafe fn close_from(first: c_uint) -> io::Result<c_int> {
-    // SAFETY: the caller uses none of those files again.
-    checked(unsafe { libc::syscall(libc::SYS_close_range, first, c_uint::MAX, 0) } as c_int)
-}
-
-fn checked(result: c_int) -> io::Result<c_int> {
-    if result == -1 { Err(io::Error::last_os_error()) } else { Ok(result) }
 }

@@ -12,6 +12,7 @@
 mod guard;
 pub mod init;
 mod keeper;
+mod launch;
 mod line;
 mod orphans;
 mod processes;
@@ -19,6 +20,7 @@ mod tree;
 mod tries;
 
 pub use guard::{Guard, Locks, stand_guard};
+pub use launch::{Command, reset_signals};
 pub use line::one_line;
 pub use orphans::{OwnChild, adopt_orphans};
 pub use tree::{Ended, Tree};

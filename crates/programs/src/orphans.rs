@@ -28,10 +28,7 @@ pub struct OwnChild {
 impl OwnChild {
     pub(crate) fn spawn(command: &mut Command) -> io::Result<Self> {
         let mut own = own_children();
-        let child = command.spawn().map_err(|why| {
-            let name = command.as_std().get_program().display();
-            io::Error::new(why.kind(), format!("cannot run {name}: {why}"))
-        })?;
+        let child = command.spawn()?;
         let id = child.id().and_then(|it| Pid::from_raw(it as i32)).expect("it has just started");
         own.insert(id.as_raw_pid());
         Ok(Self { child, id })

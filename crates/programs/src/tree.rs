@@ -5,17 +5,18 @@
 
 use crate::guard::{Guard, News};
 use crate::keeper;
+use crate::launch::Command;
 use crate::orphans::OwnChild;
 use crate::processes::{end_family, end_sessions};
 use crate::tries::Record;
 use quorate_planted::planted;
-use rustix::process::{Pid, Signal, kill_process_group, setsid};
+use rustix::process::{Pid, Signal, kill_process_group};
 use std::hash::{BuildHasher, RandomState};
 use std::os::{fd::AsFd, fd::AsRawFd, unix::process::ExitStatusExt};
 use std::{fs::File, future::pending, io, process::ExitStatus, thread, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::pipe;
-use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use tokio::process::{Child, ChildStdin, ChildStdout};
 use tokio::signal::unix::{self, SignalKind};
 
 /// How long output is still read after the first process has ended. It may be on its way through a
@@ -63,12 +64,13 @@ impl Tree {
         Ok(Self::start_if(command, guard, || true)?.expect("it may start"))
     }
 
-    /// The same, unless `may_start` refuses. That is asked after all that can wait for a disk.
+    /// The same, unless `may_start` refuses. The program's own process asks that just before its exec, after all
+    /// that can wait for a disk or for another process. So it may read clocks, but must not allocate or lock.
     #[expect(unsafe_code, reason = "the standard library has no safe way to start a session")]
     pub fn start_if(
-        mut command: Command,
+        command: Command,
         guard: Option<Guard>,
-        may_start: impl FnOnce() -> bool,
+        may_start: impl Fn() -> bool + Send + Sync + 'static,
     ) -> io::Result<Option<Self>> {
         let (start, own) = (RandomState::new().hash_one(()), guard.clone());
         let (reader, writer) = io::pipe()?;
@@ -78,24 +80,28 @@ impl Tree {
         let inherited =
             lock.as_ref().map(File::as_raw_fd).filter(|_| !planted!("payer-inherits-no-lock"));
         let record = guard.as_ref().map_or(Ok(None), |it| it.record(start))?;
-        if !may_start() {
-            record.iter().for_each(Record::remove);
-            return Ok(None);
-        }
-        let kept = record.clone();
+        let files = [Some(writer.as_raw_fd()), inherited, guard.as_ref().map(Guard::pipe)];
+        let (kept, waits) =
+            (record.clone(), !planted!("a-program-starts-before-its-parents-settle"));
         let enlist = move || {
-            let session = setsid()?;
-            own.iter().try_for_each(|guard| guard.tell(start, News::Began(session)))?;
-            // SAFETY: this runs between the fork and the exec.
-            unsafe { keeper::step_in(writer.as_fd(), kept.as_ref().map(Record::path)) }?;
-            inherited.into_iter().try_for_each(keeper::bequeath)
+            let begun = |it| own.iter().try_for_each(|guard| guard.tell(start, News::Began(it)));
+            // SAFETY: this runs in a launch, which uses the lock no more.
+            unsafe {
+                keeper::step_in(writer.as_fd(), kept.as_ref().map(Record::path), waits, begun)?;
+                inherited.into_iter().try_for_each(|it| keeper::bequeath(it))?;
+            }
+            Ok(may_start())
         };
-        // SAFETY: `enlist` only makes system calls, and neither allocates nor takes a lock.
+        // SAFETY: `enlist` only makes system calls, and the keeper and the stand-in close their files.
         let mut keeper =
-            OwnChild::spawn(unsafe { command.pre_exec(enlist) }).inspect_err(|_| {
-                record.iter().for_each(Record::remove);
-                guard.iter().for_each(|guard| _ = guard.tell(start, News::Gone));
-            })?;
+            match unsafe { command.launch(files.into_iter().flatten().collect(), enlist) } {
+                Ok(Some(keeper)) => keeper,
+                unstarted => {
+                    record.iter().for_each(Record::remove);
+                    guard.iter().for_each(|guard| _ = guard.tell(start, News::Gone));
+                    return unstarted.map(|_| None);
+                }
+            };
         let pipes = (keeper.stdin.take(), keeper.stdout.take());
         let session =
             Session { keeper, lock, record, start, guard, report, status: Vec::new(), resumptions };
@@ -103,7 +109,7 @@ impl Tree {
     }
 
     /// It keeps the terminal, and so also gets the signals that are typed there.
-    pub fn start_at_terminal(mut command: Command) -> io::Result<Self> {
+    pub fn start_at_terminal(mut command: tokio::process::Command) -> io::Result<Self> {
         let mut child = command.spawn()?;
         let pipes = (child.stdin.take(), child.stdout.take());
         Ok(Self { pipes, root: Some(Root::AtTerminal(child)) })
@@ -221,4 +227,25 @@ impl Session {
 /// Nothing once it has been waited for, since another process may then get its id.
 fn id_of(child: &Child) -> Option<Pid> {
     Pid::from_raw(child.id()? as i32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// To close a file on a volume that has stalled takes as long as the stall.
+    #[tokio::test]
+    async fn the_last_check_comes_after_the_daemons_files_are_closed() {
+        // The child opens files of its own, which take the lowest numbers.
+        let state = rustix::io::fcntl_dupfd_cloexec(tempfile::tempfile().unwrap(), 200).unwrap();
+        let is_closed = move || rustix::io::fcntl_getfd(&state).is_err();
+        let tree = Tree::start_if(Command::new(&["true".into()]), None, is_closed).unwrap();
+        assert!(matches!(tree.expect("it starts").run(&[], 0).await, Ok(Ended::Well(_))));
+    }
+
+    #[tokio::test]
+    async fn a_program_that_cannot_be_run_fails_its_start() {
+        let why = Tree::start(Command::new(&["/no/such".into()]), None).err().unwrap();
+        assert_eq!(why.to_string(), "cannot run /no/such: No such file or directory (os error 2)");
+    }
 }

@@ -18,6 +18,7 @@ use quorate_executor::store::Location;
 use quorate_executor::{Executor, Host, Options, Progress};
 use quorate_export::dates::bounds;
 use quorate_pins::proof_error;
+use quorate_programs::Command;
 use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::{Epoch, EpochNumber, Millis, Name, Reply, Request};
@@ -26,7 +27,6 @@ use quorate_session::error::{unverified, usage};
 use std::cell::Cell;
 use std::path::PathBuf;
 use std::sync::Arc;
-use tokio::process::Command;
 
 /// Where an executor's state is, and what it may take on trust.
 #[derive(Debug, Clone)]

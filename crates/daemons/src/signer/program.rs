@@ -7,14 +7,13 @@ use super::{Answer, Case, Policy};
 use anyhow::{Result, bail, ensure};
 use quorate_executor::program::Coprocess;
 use quorate_planted::planted;
-use quorate_programs::{Ended, Guard, Tree, one_line};
+use quorate_programs::{Command, Ended, Guard, Tree, one_line};
 use quorate_protocol::Choice;
 use quorate_session::error::usage;
 use std::env;
 use std::ffi::OsString;
 use std::process::Stdio;
 use std::time::Duration;
-use tokio::process::Command;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -40,9 +39,9 @@ pub struct Program {
 impl Program {
     fn command(&self) -> Command {
         let names = HARMLESS_VARIABLES.into_iter().chain(self.variables.iter().map(|it| &**it));
-        let mut command = Command::new(&self.command[0]);
-        let variables = names.filter_map(|name| Some((name, env::var_os(name)?)));
-        command.args(&self.command[1..]).env_clear().envs(variables);
+        let mut command = Command::new(&self.command);
+        command.variables =
+            names.filter_map(|name| Some((name.into(), env::var_os(name)?))).collect();
         command
     }
 }

@@ -4,14 +4,13 @@ use super::news::{News, Unread};
 use super::{Audience, Delivery};
 use anyhow::{Context, Result, bail};
 use quorate_delivery::{Queue, Rest, Webhook};
-use quorate_programs::{Ended, Guard, Tree, one_line};
+use quorate_programs::{Command, Ended, Guard, Tree, one_line};
 use serde_json::Value;
 use std::ffi::OsString;
 use std::io::{self, Read};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::process::Command;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -126,11 +125,11 @@ async fn offer(
     body: &Value,
     audience: &Arc<dyn Audience>,
 ) -> bool {
-    let Some((name, arguments)) = program.split_first() else { return true };
+    let Some(name) = program.first() else { return true };
     let run = async {
         let (output, line) = (relay(audience.clone())?, one_line(body) + "\n");
-        let mut command = Command::new(name);
-        command.args(arguments).stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
+        let mut command = Command::new(program);
+        command.stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
         let mut tree = Tree::start(command, guard)?;
         let ended = tokio::time::timeout(PATIENCE, tree.run(line.as_bytes(), 0)).await;
         match ended.ok().context("it did not end in time")?? {

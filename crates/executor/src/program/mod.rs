@@ -11,12 +11,12 @@ use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use quorate_client::Permit;
 use quorate_planted::planted;
-use quorate_programs::{Ended, Guard, Tree};
+use quorate_programs::{Command, Ended, Guard, Tree};
 use quorate_protocol::Id;
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::os::unix::fs::FileExt;
 use std::{cell::RefCell, collections::HashMap, ffi::OsString, fs::File};
-use tokio::{process::Command, sync::oneshot};
+use tokio::sync::oneshot;
 
 /// The permit lapsed before the program had any of this line.
 #[derive(Debug, thiserror::Error)]
@@ -34,7 +34,8 @@ pub(crate) struct Program {
 impl Program {
     pub fn start(words: Vec<OsString>, is_long_lived: bool, guard: Guard) -> Result<Self> {
         let own = words.clone();
-        let coprocess = is_long_lived.then(|| Coprocess::new(move || command(&own), guard.clone()));
+        let coprocess =
+            is_long_lived.then(|| Coprocess::new(move || Command::new(&own), guard.clone()));
         coprocess.iter().try_for_each(Coprocess::start)?;
         Ok(Self { words, guard, coprocess, running: RefCell::default() })
     }
@@ -70,9 +71,10 @@ impl Program {
         let (keep, is_dropped) = oneshot::channel();
         self.running.borrow_mut().insert(id, keep);
         let tree = whole_input(&line).and_then(|input| {
-            let mut command = command(&self.words);
+            let mut command = Command::new(&self.words);
             command.stdin(input);
-            let may_start = || permit.is_good() || planted!("executor-launches-on-a-lapsed-permit");
+            let is_blind = planted!("executor-launches-on-a-lapsed-permit");
+            let may_start = move || permit.is_good() || is_blind;
             Ok(Tree::start_if(command, Some(self.guard.clone()), may_start)?.ok_or(Unsent(line))?)
         });
         let run = async move {
@@ -130,12 +132,6 @@ fn is_done(answer: &str) -> Result<()> {
     Ok(())
 }
 
-fn command(words: &[OsString]) -> Command {
-    let mut command = Command::new(&words[0]);
-    command.args(&words[1..]);
-    command
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -145,7 +141,7 @@ mod tests {
     async fn no_program_is_launched_on_a_permit_that_has_lapsed() {
         let folder = tempfile::tempdir().unwrap();
         let paid = folder.path().join("paid");
-        let (guard, _child) = Guard::start(Command::new("cat"), None).unwrap();
+        let (guard, _child) = Guard::start(Command::new(&["cat".into()]), None).unwrap();
         let program =
             Program::start(vec!["touch".into(), paid.clone().into()], false, guard).unwrap();
         let lapsed = Permit::since(Moment { wall_ms: 0, ..Moment::now() });

@@ -1,18 +1,15 @@
 //! The processes by which a daemon leaves none of its programs behind. Each is this binary, run again.
 
 use anyhow::{Result, bail};
-use quorate_programs::{Guard, init, stand_guard};
+use quorate_programs::{Command, Guard, init, stand_guard};
 use std::os::unix::process::CommandExt;
 use std::{env, process};
-use tokio::process::Command;
 
 const OWN_BINARY: &str = "/proc/self/exe";
 
 /// Under a name of its own, so that a `killall quorate` leaves it to do its work.
 pub fn command() -> Command {
-    let mut guard = Command::new(OWN_BINARY);
-    guard.arg0("guard").arg("guard");
-    guard
+    Command::of_file(OWN_BINARY.as_ref(), &["guard".into(), "guard".into()])
 }
 
 /// A supervisor may signal every process of the service, and this one must be the last to go.

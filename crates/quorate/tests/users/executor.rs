@@ -1,6 +1,7 @@
 //! What the executor pays, what it holds, and what it leaves alone.
 
 mod keepers;
+mod launches;
 mod level_7;
 mod lost_states;
 mod old_payers;

@@ -12,7 +12,7 @@ const OUTLAST_PERMITS: &str = "sleep 1.2";
 
 /// A guard that is stopped, with its pipe full, holds up one launch. The others of that round are queued behind it.
 #[test]
-fn an_executor_that_is_held_up_in_one_launch_makes_no_other_after_a_freeze() {
+fn an_executor_that_is_held_up_in_one_launch_makes_neither_that_nor_another_after_a_freeze() {
     let desk = treasury("--nodes 1 --shards 1");
     let shops = Vec::from_iter((0..6).map(|it| format!("shop{it}")));
     for shop in &shops {
@@ -44,8 +44,8 @@ fn an_executor_that_is_held_up_in_one_launch_makes_no_other_after_a_freeze() {
         let has_read_all = desk.paid().len() + waiting.len() >= shops.len();
         has_read_all && waiting.iter().all(|[_, status]| status == "frozen")
     };
-    until("each is paid or held", || !desk.paid().is_empty() && is_over());
-    assert_eq!((desk.paid().len(), desk.waiting().len()), (1, 5));
+    until("each is paid or held", is_over);
+    assert_eq!((desk.paid().len(), desk.waiting().len()), (0, 6));
 }
 
 /// The lines are more than a pipe holds, and the program stops in the middle of one.
