@@ -109,6 +109,12 @@ fn is_new(dir: &Path) -> Result<bool> {
     exists(&dir.join(NEW))
 }
 
+/// Whether both stores have files, and no node has finished a start on it.
+pub fn is_as_restored(dir: &Path) -> Result<bool> {
+    let is_filled = has_own_file(&dir.join(WITNESS_STORE))? && has_own_file(&dir.join(LOG_DIR))?;
+    Ok(is_filled && swept_for(dir)?.is_empty())
+}
+
 fn is_blank(dir: &Path) -> Result<bool> {
     exists(&dir.join(BLANK))
 }

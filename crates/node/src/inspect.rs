@@ -17,8 +17,9 @@ pub fn run(config_file: &Path, dir: Option<PathBuf>, as_json: bool) -> Result<()
     let (id, list) = (config.id, peers_file(&config, config_file));
     let dir = dir.unwrap_or(config.data_dir.clone());
     let network = read_charter(&config.charter)?.network();
-    let fleet = read_stand_ins(&config)?.restore.unwrap_or(network);
-    let known = KnownPeers::load(&list, fleet, id)?;
+    let stand_ins = read_stand_ins(&config)?;
+    let fleet = stand_ins.restore.unwrap_or(network);
+    let known = KnownPeers::load(&list, fleet, id)?.among(&stand_ins);
     crate::owner::check_usable(&dir, fleet, id, known.data_format)?;
     let (listed, found) = (known.disk.listed(), own_disk::examine(&known, &dir)?);
     let verdict = judge(&listed, &found);

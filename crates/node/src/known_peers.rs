@@ -4,10 +4,10 @@
 //! in nodes and keys that were voted out since. So this is kept apart from the data directory,
 //! beside the node's configuration, and outranks whatever older roster the core shows.
 
-use crate::own_disk::Note;
+use crate::own_disk::{self, Note};
 use crate::private;
 use anyhow::{Context, Result, bail, ensure};
-use quorate_core::FleetEpoch;
+use quorate_core::{FleetEpoch, StandIns};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{LEVEL, Level, Node};
 use quorate_protocol::reply::NetworkView;
@@ -171,6 +171,12 @@ impl KnownPeers {
         Ok(none)
     }
 
+    /// Adds what only the file of stand-ins tells. A data directory is judged by that too.
+    pub fn among(mut self, stand_ins: &StandIns) -> Self {
+        self.disk.is_stand_in = stand_ins.nodes.contains_key(&self.node);
+        self
+    }
+
     pub fn note_loss(&mut self, path: &Path) -> Result<()> {
         self.has_lost_data = true;
         self.save(path).context("this node has lost its data, and must note that first")
@@ -295,15 +301,17 @@ pub fn introduce_successor(
         .save(&default_path(config))
 }
 
-/// The same for a node of a restored fleet. No earlier release runs in that, so it begins at this one's level.
+/// The same for a node of a restored fleet, whose data directory `dir` must be complete.
+/// No earlier release runs in that fleet, so it begins at this one's level.
 pub fn introduce_restored(
     config: &Path,
+    dir: &Path,
     restore: Hash,
     node: NodeId,
     network: &NetworkView,
 ) -> Result<()> {
-    KnownPeers { data_format: LEVEL, ..newcomer(restore, node, network) }
-        .save(&default_path(config))
+    let mut known = KnownPeers { data_format: LEVEL, ..newcomer(restore, node, network) };
+    own_disk::adopt(&mut known, &default_path(config), dir)
 }
 
 fn newcomer(fleet: Hash, node: NodeId, network: &NetworkView) -> KnownPeers {

@@ -8,7 +8,7 @@ use crate::data_dir;
 use crate::known_peers::KnownPeers;
 use anyhow::{Context, Result, ensure};
 use quorate_core::Data;
-use quorate_core::directory::{Found, Listed, Token, Verdict, judge};
+use quorate_core::directory::{Contents, Found, Listed, Token, Verdict, judge};
 use quorate_protocol::fleet::Level;
 use serde::{Deserialize, Serialize};
 use std::ops::Not;
@@ -50,6 +50,9 @@ pub struct Note {
     /// It has taken a dead node's place, and has yet to catch up for the first time.
     #[serde(skip_serializing_if = "Not::not")]
     is_successor: bool,
+    /// A restore made this node, by its file of stand-ins.
+    #[serde(skip)]
+    pub is_stand_in: bool,
 }
 
 impl Note {
@@ -109,8 +112,15 @@ pub fn examine(known: &KnownPeers, dir: &Path) -> Result<Found> {
         Some(label) if *moves > 0 => !data_dir::has_mark_of_move(dir, *moves, label)?,
         _ => false,
     };
+    let contents = match data_dir::contents(dir)? {
+        // A restore of 0.10.0 marked its directories as new. That mark must not found an empty network.
+        Contents::New if known.disk.is_stand_in && !data_dir::is_as_restored(dir)? => {
+            Contents::Lost
+        }
+        contents => contents,
+    };
     Ok(Found {
-        contents: data_dir::contents(dir)?,
+        contents,
         tokens: data_dir::tokens(dir)?,
         swept_for: data_dir::swept_for(dir)?,
         last_sweep: data_dir::last_sweep(dir),
@@ -176,6 +186,11 @@ pub fn start(known: &mut KnownPeers, path: &Path, dir: &Path, newest: Level) -> 
     } else {
         *known == before || known.save_or_warn(path)
     };
+    if verdict.counts() {
+        data_dir::unmark_blank(dir)?;
+    } else {
+        data_dir::mark_opened(dir)?;
+    }
     let renewed = drawn.filter(|_| is_saved).inspect(|token| sweep(dir, token));
     Ok(Start { verdict, must_renew_later: verdict.counts() && renewed.is_none() })
 }
@@ -190,6 +205,14 @@ pub fn accept(known: &mut KnownPeers, path: &Path, dir: &Path) -> Result<()> {
     known.disk.name(Some(token.clone()));
     known.disk.is_accepted = true;
     known.save(path).map(|()| sweep(dir, &token))
+}
+
+/// Makes a directory that a restore has filled the node's own, as if the node had stopped on it.
+pub fn adopt(known: &mut KnownPeers, path: &Path, dir: &Path) -> Result<()> {
+    data_dir::unmark_blank(dir)?;
+    let token = draw(&known.disk, dir)?;
+    known.disk.name(Some(token.clone()));
+    known.save(path).and_then(|()| data_dir::mark_swept(dir, &token))
 }
 
 /// Names a copy of the node's directory that an operator has put back on purpose. The caller saves the list.

@@ -76,7 +76,9 @@ pub fn restore(
     let parent = std::path::absolute(out)?.with_file_name("");
     fs::create_dir_all(&parent)?;
     let (_draft_lock, draft) = draft_beside(out, &parent)?;
-    let homes = write_nodes(&manifest, &roster, &successors, draft.path(), fleet, close_proving)?;
+    let restore = Hash(rand::random());
+    let (network, homes) =
+        write_nodes(&manifest, &roster, &successors, restore, draft.path(), fleet, close_proving)?;
     if let Some(shelf) = shelf.map(std::path::absolute).transpose()? {
         for path in homes.iter().map(|(id, home)| node_dir(home, *id).join(NODE_CONFIG)) {
             let config = Config { shelf_file: Some(shelf.clone()), ..read_toml(&path)? };
@@ -158,10 +160,12 @@ pub fn restore(
             }
         }
     }
-    // A store without twins takes its files for inherited, and goes on at a number of its own.
-    for id in homes.keys() {
+    for (id, home) in &homes {
+        // A store without twins takes its files for inherited, and goes on at a number of its own.
         remove_twins(&RealDisk::open(data(id))?, LOG_DIR)?;
         open_log(data(id))?.flush()?;
+        let config = node_dir(home, *id).join(NODE_CONFIG);
+        quorate_node::introduce_restored(&config, &data(id), restore, *id, &network)?;
     }
     rustix::fs::syncfs(File::open(draft.path())?)?;
     fs::rename(draft.path(), out).with_context(|| cannot_replace(out))?;
@@ -284,17 +288,17 @@ fn advise_after(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-/// Gives every node of the roster a stand-in, and returns the directory that holds each.
+/// Gives every node of the roster a stand-in, and returns their map and the directory that holds each.
 fn write_nodes(
     manifest: &Manifest,
     roster: &Roster,
     successors: &[PublicKey],
+    restore: Hash,
     out: &Path,
     fleet: Option<&Path>,
     has_closed_proving: bool,
-) -> Result<BTreeMap<NodeId, PathBuf>> {
+) -> Result<(NetworkView, BTreeMap<NodeId, PathBuf>)> {
     let (charter, mut homes) = (&manifest.roster.charter, BTreeMap::new());
-    let restore = Hash(rand::random());
     // Only these ran after the backup. A node that had left cannot know of a later epoch.
     let NetworkView { nodes, written_off, .. } = &manifest.network;
     let running = nodes.iter().filter(|node| !written_off.contains(&node.id)).map(|node| &node.key);
@@ -345,13 +349,10 @@ fn write_nodes(
         homes.extend(nodes.iter().map(|node| (node.id, out.to_owned())));
         nodes
     };
-    let network = NetworkView { nodes, ..manifest.network.clone() };
     for (id, home) in &homes {
-        let dir = node_dir(home, *id);
-        quorate_node::introduce_restored(&dir.join(NODE_CONFIG), restore, *id, &network)?;
-        quorate_node::claim_data_dir(&dir.join(NODE_DATA), restore, *id)?;
+        quorate_node::claim_data_dir(&node_dir(home, *id).join(NODE_DATA), restore, *id)?;
     }
-    Ok(homes)
+    Ok((NetworkView { nodes, ..manifest.network.clone() }, homes))
 }
 
 /// Gives the newcomers the roster's numbers, in order, and writes the files that say so.

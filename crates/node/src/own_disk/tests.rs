@@ -51,10 +51,7 @@ impl Home {
     fn try_start(&self, dir: &str, known: &mut KnownPeers, path: &Path) -> Result<Start> {
         let dir = self.at(dir);
         owner::open(&dir, Hash::ZERO, 3)?;
-        let start = start(known, path, &dir, LEVEL)?;
-        let mark =
-            if start.verdict.counts() { data_dir::unmark_blank } else { data_dir::mark_opened };
-        mark(&dir).map(|()| start)
+        start(known, path, &dir, LEVEL)
     }
 
     fn start(&self, dir: &str) -> Verdict {
@@ -128,6 +125,35 @@ fn a_start_is_the_first_only_if_the_list_and_the_directory_both_say_so() {
     home.deploy_first_list();
     let refusal = home.try_start("disk", &mut home.known(), &home.list()).err().unwrap();
     assert!(refusal.to_string().contains("has never run"), "{refusal}");
+}
+
+/// That release left the marks of a new node beside the data, and no token.
+#[test]
+fn a_restore_of_the_last_release_counts_only_whole_and_only_once() {
+    let home = Home::new();
+    home.copy("disk", "mount-point");
+    owner::open(&home.at("disk"), Hash::ZERO, 3).unwrap();
+    for (store, copy) in [("witness", "without-log"), ("log", "restored")] {
+        fs::create_dir(home.at("disk").join(store)).unwrap();
+        fs::write(home.at("disk").join(store).join("000000000000.log"), "").unwrap();
+        home.copy("disk", copy);
+    }
+    let stand_in = || {
+        let mut known = home.known();
+        known.disk.is_stand_in = true;
+        known
+    };
+    let verdict =
+        |dir| judge(&stand_in().disk.listed(), &examine(&stand_in(), &home.at(dir)).unwrap());
+    assert_eq!(["mount-point", "without-log"].map(verdict), [Verdict::Empty; 2]);
+    for steps in 1..=3 {
+        home.crash_in_renewal("disk", steps);
+        assert_eq!(verdict("disk"), Verdict::First);
+    }
+    let start = home.try_start("disk", &mut stand_in(), &home.list()).unwrap();
+    assert_eq!([start.verdict, verdict("disk")], [Verdict::First, Verdict::Own]);
+    home.copy("restored/.", "disk");
+    assert_eq!(verdict("disk"), Verdict::Empty);
 }
 
 #[test]
