@@ -252,12 +252,17 @@ impl BackedUp {
     }
 
     /// Stages a later link behind that, unless a running shard would refuse it.
+    ///
+    /// If the cut fell within a seal, the news of the restore has activated that epoch, and it needs no proof.
     pub fn prove(
         &mut self,
         store: &mut Store,
         link: &Arc<Link>,
         births: &[quorate_protocol::Birth],
     ) -> Result<Result<(), Refusal>, Stop> {
+        if self.epoch(link.epoch().committee()).is_some_and(|live| live == *link.epoch()) {
+            return Ok(Ok(()));
+        }
         match self.replay.reached().0.check_proof(link, births) {
             Ok(command) => self.command(store, command).map(Ok),
             Err(refusal) => Ok(Err(refusal)),

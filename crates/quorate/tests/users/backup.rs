@@ -1,6 +1,7 @@
 //! Follows `docs/backup.md`: a backup under load, the loss of every node, and a restore elsewhere.
 
 mod ages;
+mod cuts;
 mod disks;
 mod long_chains;
 
