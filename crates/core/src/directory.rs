@@ -6,12 +6,14 @@
 //! directory counts only if it holds the token that the list names. No date has any say.
 //!
 //! The node renews the token at each start on a directory that counts, and when it has caught up on one
-//! that did not. It does so before it tells any peer anything, in four durable steps:
+//! that did not. It does so before it tells any peer anything. It renews it again at an orderly stop, so
+//! that a copy from the same run does not count. A renewal has four durable steps:
 //!
 //! 1. It leaves the [next](Token::next) token in the directory, beside the old one.
 //! 2. It names that token in the list.
 //! 3. It removes the directory's other tokens.
-//! 4. It records that sweep twice: inside a file of a fixed name, and then in the name of another.
+//! 4. It records that sweep inside a file of a fixed name, in the directory and in each store's folder, and
+//!    then in the name of another file.
 //!
 //! The directory holds the list's token after each step, so a crash at any point changes no verdict. A
 //! start on a directory that does not count renews nothing, so the true disk counts once it is mounted.
@@ -20,14 +22,18 @@
 //! crash before step 3, and so does a sync of the newest data onto an old copy. Step 4 tells these apart,
 //! since unpacking overwrites the first record and cannot remove the second. If the list of that copy's time
 //! comes back with it, the second record names a later token than the list does, which no crash leaves.
+//! A store's folder that goes back alone has an old record or none, although the name says that step 4 has ended.
 
 use quorate_planted::planted;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Names one start of a node on one directory, as `LINE-NUMBER-RANDOM`.
+/// Ends each token whose sweep is recorded in the stores' folders too. Release 0.10.0 reads it as part of `RANDOM`.
+const IN_STORES: &str = "-s";
+
+/// Names one start or stop of a node on one directory, as `LINE-NUMBER-RANDOM-s`.
 ///
-/// The line is drawn once for an empty directory, and its copies inherit it. The number counts starts.
+/// The line is drawn once for an empty directory, and its copies inherit it. The number counts renewals.
 /// Neither can make a directory count. Release 0.9.0 drew just a line.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Token(pub String);
@@ -41,14 +47,15 @@ impl Token {
         let own = named.filter(|it| held.contains(it)).or(held.first());
         let line = own.map_or_else(|| format!("{random:016x}"), |it| it.line().into());
         let last = held.iter().chain(named).map(Self::number).max().unwrap_or(0);
-        Self(format!("{line}-{:010}-{random:016x}", last.saturating_add(1)))
+        Self(format!("{line}-{:010}-{random:016x}{IN_STORES}", last.saturating_add(1)))
     }
 
     fn line(&self) -> &str {
         self.0.split_once('-').map_or(&self.0, |(line, _)| line)
     }
 
-    fn number(&self) -> u32 {
+    /// Its place among the tokens of its line.
+    pub fn number(&self) -> u32 {
         self.0.split('-').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0)
     }
 }
@@ -87,6 +94,9 @@ pub struct Found {
     pub swept_for: BTreeSet<Token>,
     /// The last sweep of the copy whose files were written last, if that can be read.
     pub last_sweep: Option<Token>,
+    /// The last sweep that each store's folder records, or `None` if it has no record. One that is damaged is left
+    /// out, since damage does not make a disk old.
+    pub sweeps_of_stores: Vec<Option<Token>>,
     /// Release 0.9.0 has since moved the node to a copy of it. That release renewed no token, and left a
     /// mark in the copy instead.
     pub has_missed_a_move: bool,
@@ -109,7 +119,7 @@ pub enum Verdict {
     Another,
     /// The node has since run on a copy of it, or on its original.
     Older,
-    /// An old copy has been unpacked over it.
+    /// An old copy has been unpacked over it, or a store's folder is old or missing.
     Mixed,
     /// The list names no directory.
     Unlisted,
@@ -151,7 +161,11 @@ impl Found {
         let has_come_with_its_list = self.tokens.contains(named)
             && self.swept_for.iter().any(|it| it.number() > named.number())
             && !planted!("an-unpacked-list-hides-the-mix");
+        let has_old_store = named.0.ends_with(IN_STORES)
+            && self.sweeps_of_stores.iter().any(|it| it.as_ref() != Some(named))
+            && !planted!("an-old-store-counts");
         has_come_with_its_list
+            || self.swept_for.contains(named) && has_old_store
             || self.swept_for.contains(named) && others.any(|it| is_overwritten || it.number() == 0)
     }
 }
@@ -246,6 +260,7 @@ mod tests {
                 tokens,
                 swept_for,
                 last_sweep,
+                sweeps_of_stores: Vec::new(),
                 has_missed_a_move,
                 is_trusted: false,
             };
@@ -266,7 +281,7 @@ mod tests {
         ] {
             let held = tokens(held);
             let drawn = Token::next(tokens(named).first(), &held, 255);
-            assert_eq!(drawn.0, format!("{next}-00000000000000ff"));
+            assert_eq!(drawn.0, format!("{next}-00000000000000ff-s"));
             assert!(held.iter().all(|it| *it < drawn));
         }
     }

@@ -5,7 +5,9 @@ use crate::private;
 use anyhow::{Context, Result, ensure};
 use quorate_core::LOG_DIR;
 use quorate_core::directory::{Contents, Token};
+use quorate_protocol::checked;
 use quorate_store::FileName;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
@@ -25,12 +27,20 @@ const NEW: &str = "new";
 const TOKEN: &str = "id-";
 /// Begins the name of an empty file, which ends in a token that was once the directory's only one.
 const SWEPT: &str = "swept-";
-/// Holds the last such token. A copy that is unpacked over the directory overwrites it.
+/// Holds the last such token. A copy that is unpacked over the directory overwrites it. Each store's folder has
+/// a [`StoreSweep`] by the same name.
 const LAST_SWEEP: &str = "swept";
 /// Begins the name of an empty file that release 0.9.0 left in a directory to which its node had been moved.
 const MOVED: &str = "moved-";
 /// Holds an operator's word that this is the node's own directory, as the number of the node's last start.
 const TRUSTED: &str = "trusted";
+
+#[derive(Serialize, Deserialize)]
+struct StoreSweep {
+    token: Token,
+    /// Each renewal gives it another length, so that a tool which compares only sizes copies this file too.
+    padding: String,
+}
 
 /// Whether no node has claimed the directory.
 pub fn is_unclaimed(dir: &Path) -> Result<bool> {
@@ -96,6 +106,9 @@ pub fn last_written(dir: &Path) -> Result<Option<SystemTime>> {
     let mut last = None;
     for store in [LOG_DIR, WITNESS_STORE].map(|it| dir.join(it)) {
         for name in if exists(&store)? { names_in(&store)? } else { Vec::new() } {
+            if name == LAST_SWEEP {
+                continue;
+            }
             let path = store.join(name);
             let written = fs::symlink_metadata(&path).and_then(|it| it.modified());
             let written = written.with_context(|| format!("cannot date {}", path.display()))?;
@@ -141,6 +154,18 @@ pub fn last_sweep(dir: &Path) -> Option<Token> {
     fs::read_to_string(dir.join(LAST_SWEEP)).ok().map(Token)
 }
 
+/// See [`Found::sweeps_of_stores`](quorate_core::directory::Found::sweeps_of_stores).
+pub fn sweeps_of_stores(dir: &Path) -> Vec<Option<Token>> {
+    let read = |store| match fs::read_to_string(dir.join(store).join(LAST_SWEEP)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Some(None),
+        text => {
+            let sweep = checked::open::<StoreSweep>(&text.ok()?).ok()?;
+            sweep.was_checked.then_some(Some(sweep.value.token))
+        }
+    };
+    [LOG_DIR, WITNESS_STORE].into_iter().filter_map(read).collect()
+}
+
 fn tokens_after(prefix: &str, dir: &Path) -> Result<BTreeSet<Token>> {
     let names = if exists(dir)? { names_in(dir)? } else { Vec::new() };
     Ok(names
@@ -168,7 +193,15 @@ pub fn remove_other_tokens(dir: &Path, kept: &Token) -> Result<()> {
 
 /// Records that `kept` is the directory's only token. The others must be durably gone.
 pub fn mark_swept(dir: &Path, kept: &Token) -> Result<()> {
+    /// With these the record still fits one block.
+    const LENGTHS: u32 = 3000;
     let name = |token: &Token| format!("{SWEPT}{}", token.0);
+    let padding = " ".repeat((kept.number() % LENGTHS) as usize);
+    let record = checked::seal(&StoreSweep { token: kept.clone(), padding });
+    for store in [LOG_DIR, WITNESS_STORE].map(|it| dir.join(it)) {
+        fs::create_dir_all(&store)?;
+        private::write(&store.join(LAST_SWEEP), &record)?;
+    }
     private::write(&dir.join(LAST_SWEEP), &kept.0)?;
     private::write(&dir.join(name(kept)), "")?;
     swept_for(dir)?.iter().filter(|it| *it != kept).try_for_each(|it| remove_mark(dir, &name(it)))

@@ -9,12 +9,13 @@ use crate::known_peers::KnownPeers;
 use anyhow::{Context, Result, ensure};
 use quorate_core::Data;
 use quorate_core::directory::{Contents, Found, Listed, Token, Verdict, judge};
+use quorate_planted::planted;
 use quorate_protocol::fleet::Level;
 use serde::{Deserialize, Serialize};
 use std::ops::Not;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tracing::warn;
 
@@ -124,6 +125,7 @@ pub fn examine(known: &KnownPeers, dir: &Path) -> Result<Found> {
         tokens: data_dir::tokens(dir)?,
         swept_for: data_dir::swept_for(dir)?,
         last_sweep: data_dir::last_sweep(dir),
+        sweeps_of_stores: data_dir::sweeps_of_stores(dir),
         has_missed_a_move,
         is_trusted: data_dir::is_trusted(dir, known.last_start)?,
     })
@@ -270,12 +272,46 @@ pub async fn renew_later(
 ) -> Result<()> {
     loop {
         tokio::time::sleep(RENEW_AGAIN_AFTER).await;
-        let note = saved.wait_for(|it| !it.is_unsaved).await?.disk.clone();
-        let Ok(token) = on_disk(&dir, move |dir| draw(&note, dir)).await? else { continue };
-        known.send_modify(|it| it.disk.name(Some(token.clone())));
-        saved.wait_for(|it| it.disk.token.as_ref() == Some(&token) && !it.is_unsaved).await?;
-        return on_disk(&dir, move |dir| sweep(dir, &token)).await;
+        saved.wait_for(|it| !it.is_unsaved).await?;
+        if renew(&dir, &known, &saved).await.is_ok() {
+            return Ok(());
+        }
     }
+}
+
+/// Has no copy from this run count. It comes after the node's last write, while it still holds the directory's lock.
+///
+/// A directory that does not count gets no token, not even one that was mixed or replaced under the running node.
+pub async fn note_stop(
+    dir: &Path,
+    known: &watch::Sender<KnownPeers>,
+    saved: &watch::Receiver<KnownPeers>,
+) -> Result<()> {
+    let list = known.borrow().clone();
+    let is_blank = list.disk.is_blank;
+    let verdict = move |dir: &Path| examine(&list, dir).map(|it| judge(&list.disk.listed(), &it));
+    if is_blank || !on_disk(dir, verdict).await??.counts() || planted!("a-stop-renews-no-token") {
+        return Ok(());
+    }
+    renew(dir, known, saved).await
+}
+
+/// One try at all the steps of a renewal, while the node runs.
+async fn renew(
+    dir: &Path,
+    known: &watch::Sender<KnownPeers>,
+    saved: &watch::Receiver<KnownPeers>,
+) -> Result<()> {
+    /// One renewal's sweep would remove the other's token.
+    static TURN: Mutex<()> = Mutex::const_new(());
+    let _turn = TURN.lock().await;
+    let note = known.borrow().disk.clone();
+    let token = on_disk(dir, move |dir| draw(&note, dir)).await??;
+    known.send_modify(|it| it.disk.name(Some(token.clone())));
+    let is_tried = |it: &KnownPeers| it.disk.token.as_ref() == Some(&token);
+    let is_saved = !saved.clone().wait_for(is_tried).await?.is_unsaved;
+    ensure!(is_saved, "its list of peers cannot be written");
+    on_disk(dir, move |dir| sweep(dir, &token)).await
 }
 
 /// Keeps a slow disk off the loop's thread.

@@ -212,6 +212,61 @@ async fn an_old_copy_that_is_unpacked_over_the_disk_does_not_count_until_the_nod
 }
 
 #[test]
+fn a_store_that_is_old_or_missing_does_not_count_and_one_with_a_damaged_record_does() {
+    for store in ["log", "witness"] {
+        let home = Home::started();
+        let (own, old) = (format!("disk/{store}"), format!("old/{store}"));
+        home.copy("disk", "old");
+        home.start("disk");
+        let record = home.at(&own).join("swept");
+        let sound = fs::read(&record).unwrap();
+        assert_ne!(sound.len(), fs::read(home.at(&old).join("swept")).unwrap().len());
+        for at in 0..sound.len() {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1;
+            fs::write(&record, damaged).unwrap();
+            assert_eq!(home.verdict("disk"), Verdict::Own, "byte {at}");
+        }
+        home.copy(&format!("{old}/."), &own);
+        assert_eq!(["disk"; 2].map(|it| home.start(it)), [Verdict::Mixed; 2]);
+        fs::remove_dir_all(home.at(&own)).unwrap();
+        assert!(!home.verdict("disk").counts());
+    }
+}
+
+/// That release leaves the stores' records as they are, and its tokens do not end as this one's do.
+#[test]
+fn a_directory_counts_after_the_last_release_has_renewed_its_token() {
+    let home = Home::started();
+    let (dir, token) = (home.at("disk"), Token("a-0000000002-00c0ffee00c0ffee".into()));
+    data_dir::leave_token(&dir, &token).unwrap();
+    home.edit_list(json!({ "own_directory": token }));
+    data_dir::remove_other_tokens(&dir, &token).unwrap();
+    fs::write(dir.join("swept"), &token.0).unwrap();
+    fs::write(dir.join(format!("swept-{}", token.0)), "").unwrap();
+    assert_eq!(["disk"; 2].map(|it| home.start(it)), [Verdict::Own; 2]);
+}
+
+#[tokio::test]
+async fn a_stop_outdates_the_copies_of_its_run_and_makes_no_other_directory_count() {
+    let home = Home::started();
+    let stop = async |dir| {
+        let known = watch::Sender::new(home.known());
+        let saved = keep_saved(home.list(), known.subscribe());
+        note_stop(&home.at(dir), &known, &saved).await.unwrap();
+    };
+    home.copy("disk", "copy");
+    stop("disk").await;
+    assert_eq!(["disk", "copy"].map(|it| home.verdict(it)), [Verdict::Own, Verdict::Older]);
+    home.start("mount-point");
+    stop("mount-point").await;
+    assert_eq!(home.start("disk"), Verdict::Own);
+    home.copy("copy/.", "disk");
+    stop("disk").await;
+    assert_eq!(home.verdict("disk"), Verdict::Mixed);
+}
+
+#[test]
 fn the_newest_data_counts_if_it_is_unpacked_over_an_old_copy_whenever_the_node_then_crashes() {
     for steps in 1..=4 {
         let home = Home::started();

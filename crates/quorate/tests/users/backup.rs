@@ -4,6 +4,7 @@ mod ages;
 mod cuts;
 mod disks;
 mod long_chains;
+mod old_copies;
 
 use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
 use anyhow::Result;

@@ -28,6 +28,7 @@ fn directory(contents: Contents, token: Option<Token>) -> Found {
         tokens,
         swept_for: [].into(),
         last_sweep: None,
+        sweeps_of_stores: Vec::new(),
         has_missed_a_move: false,
         is_trusted: false,
     }
@@ -67,6 +68,12 @@ impl Mounts {
     pub fn start_beside_a_mix(&mut self, world: &mut World) -> Verdict {
         self.copy_to_mount_point(world);
         let (old, verdict) = (self.named.clone(), self.start(world));
+        // Only the stores' folders may have gone back. Then the other marks are the disk's.
+        if !self.shown.sweeps_of_stores.is_empty() && verdict.counts() && old.number() % 2 == 1 {
+            self.hidden.0.tokens.clear();
+            self.hidden.0.last_sweep = self.shown.last_sweep.clone();
+            self.hidden.0.sweeps_of_stores = vec![Some(old.clone())];
+        }
         self.hidden.0.tokens.extend(self.shown.tokens.clone());
         self.hidden.0.swept_for.extend(self.shown.swept_for.clone());
         self.old_list = world.rng.random::<bool>().then(|| (old, self.named.clone()));
@@ -115,6 +122,7 @@ impl Mounts {
             self.shown.tokens.retain(|it| *it == self.named);
             self.shown.swept_for = self.shown.tokens.clone();
             self.shown.last_sweep = Some(self.named.clone());
+            self.shown.sweeps_of_stores = vec![Some(self.named.clone())];
         }
     }
 }
