@@ -2,7 +2,7 @@
 
 use crate::backend;
 use crate::input::Input;
-use crate::transport::who_answers;
+use crate::transport::{Silent, who_answers};
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
 use quorate_core::StandIns;
@@ -28,7 +28,7 @@ pub enum Suspects {
 
 impl Suspects {
     /// The key of the process at this node's address, unless that shows itself to be no suspect.
-    async fn at(&self, node: &Node) -> Option<PublicKey> {
+    async fn at(&self, node: &Node) -> Option<Result<PublicKey, Silent>> {
         let (fleets, clears) = match self {
             // No fleet has that id, so only the old key tells.
             Self::Of(fleets) if fleets.is_empty() => (vec![Hash::ZERO], Some(false)),
@@ -36,27 +36,35 @@ impl Suspects {
             Self::AllBut(own) => (vec![own.unwrap_or(Hash::ZERO)], Some(true)),
         };
         for fleet in fleets {
-            let answer = who_answers(&node.peer_address, fleet).await?;
+            let Ok(answer) = who_answers(&node.peer_address, fleet).await? else {
+                return Some(Err(Silent));
+            };
             if answer.key == node.key || answer.is_of_fleet != clears {
-                return Some(answer.key);
+                return Some(Ok(answer.key));
             }
         }
         None
     }
 }
 
-/// Fails if a node of the old fleet still runs at one of these nodes' addresses, within this machine's reach.
+/// Fails if a node of the old fleet still runs, or may be paused, at one of these nodes' addresses, within this machine's reach.
 pub async fn check_fleet_is_off(old: Vec<Node>, suspects: Suspects) -> Result<()> {
     let suspects = &suspects;
     let probe = async |node: Node| Some((suspects.at(&node).await?, node));
     let mut probes = stream::iter(old).map(probe).buffer_unordered(PROBES_AT_ONCE);
     while let Some(answer) = probes.next().await {
-        if let Some((key, Node { id, peer_address, .. })) = answer {
-            bail!(
+        match answer {
+            None => {}
+            Some((Ok(key), Node { id, peer_address, .. })) => bail!(
                 "node {id} of the old fleet still answers at {peer_address}, with the key {key}, so closing proving \
                  would let each committee rotate in two ways; stop that fleet for good first, and leave a drill on \
                  hold. If that key is of some other fleet, stop its node until proving is closed"
-            );
+            ),
+            Some((Err(Silent), Node { id, peer_address, .. })) => bail!(
+                "something takes calls at {peer_address} and does not answer, so node {id} of the old fleet may only \
+                 be paused, and closing proving would let each committee rotate in two ways; end that process for \
+                 good first. If it is another program, stop it or block that port until proving is closed"
+            ),
         }
     }
     Ok(())

@@ -5,6 +5,7 @@ mod cuts;
 mod disks;
 mod long_chains;
 mod old_copies;
+mod paused;
 
 use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
 use anyhow::Result;
