@@ -183,7 +183,7 @@ fn read_ledgers(data_dir: &Path, shards: u32) -> Result<StoredLedgers> {
         let file = file?;
         places.insert(format!("{STORE_DIR}/{}", file.file_name().display()), file.path());
     }
-    Ok(StoredLedgers::open(Arc::new(ReadOnlyDisk::new(places, Arc::default())), shards)?)
+    Ok(StoredLedgers::open(Arc::new(ReadOnlyDisk::new(places)), shards)?)
 }
 
 /// Groups `filings` by the reported key. Below level 7 a report ends when that key or its reporter is revoked.

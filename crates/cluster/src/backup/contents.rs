@@ -30,7 +30,7 @@ impl<'a> StoreCopy<'a> {
     pub fn open(folder: &Folder, listing: &'a Listing, dir: &str) -> Result<Self> {
         let places =
             listing.files.iter().map(|file| (file.path.clone(), folder.place(&file.stamp)));
-        let disk = Arc::new(ReadOnlyDisk::new(places.collect(), folder.opened.clone()));
+        let disk = Arc::new(ReadOnlyDisk::new(places.collect()));
         for (file, path) in listing.files.iter().map(|file| (file, &disk.places[&file.path])) {
             let size = path.metadata().with_context(|| path.display().to_string())?.len();
             ensure!(size == file.size, "{} has {size} of its {} bytes", path.display(), file.size);

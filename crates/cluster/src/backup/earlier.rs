@@ -3,7 +3,6 @@
 use super::contents::StoreCopy;
 use super::folder::{Checksum, Folder};
 use super::manifest::{MANIFEST, Manifest};
-use super::rereading::Rereading;
 use anyhow::{Context, Result};
 use quorate_core::{BackedUp, Extent, LOG_DIR};
 use quorate_crypto::Hash;
@@ -21,7 +20,6 @@ pub struct Earlier {
     folder: Folder,
     /// The files that need not be copied again.
     pub sound: BTreeMap<Hash, Checksum>,
-    pub rereading: Rereading,
 }
 
 /// Why a shard no longer has all that the earlier backup holds. No other node would do better.
@@ -52,26 +50,17 @@ impl fmt::Display for WayBack {
 impl std::error::Error for WayBack {}
 
 impl Earlier {
-    /// Reads back the files that are [due](super::rereading), so that a damaged one is copied again.
+    /// Reads back every file, so that a damaged one is copied again. Rot leaves no other trace.
     pub fn open(dir: &Path) -> Result<Option<Self>> {
         if !dir.join(MANIFEST).try_exists()? {
             return Ok(None);
         }
         let (manifest, folder) = (Manifest::load(dir)?, Folder::new(dir));
-        let (rereading, due) = Rereading::plan(dir, &folder, &manifest)?;
         let mut sound = manifest.checksums.clone();
         sound.retain(|stamp, _| !manifest.flawed.contains(stamp));
-        let mut earlier = Self { manifest, folder, sound, rereading };
-        earlier.reread(due);
-        Ok(Some(earlier))
-    }
-
-    /// Reads these files back, and says whether one that passed for sound is not.
-    pub fn reread(&mut self, mut stamps: Vec<Hash>) -> bool {
-        stamps.retain(|stamp| self.sound.contains_key(stamp));
-        let damaged = self.folder.damaged(&self.manifest, stamps);
-        damaged.keys().for_each(|stamp| drop(self.sound.remove(stamp)));
-        !damaged.is_empty()
+        let damaged = folder.damaged(&manifest, sound.keys().copied().collect());
+        sound.retain(|stamp, _| !damaged.contains_key(stamp));
+        Ok(Some(Self { manifest, folder, sound }))
     }
 
     pub fn check_version(&self, new: u32) -> Result<(), WayBack> {

@@ -11,7 +11,6 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
 use xxhash_rust::xxh3::Xxh3Default;
 
 pub const FILES: &str = "files";
@@ -24,13 +23,11 @@ pub type Checksum = String;
 pub struct Folder {
     dir: PathBuf,
     drafts: BTreeMap<Hash, Checksum>,
-    /// The files that the stores in it have opened.
-    pub opened: Arc<Mutex<BTreeSet<PathBuf>>>,
 }
 
 impl Folder {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.into(), drafts: BTreeMap::new(), opened: Arc::default() }
+        Self { dir: dir.into(), drafts: BTreeMap::new() }
     }
 
     /// The draft, if there is one.
@@ -48,12 +45,6 @@ impl Folder {
 
     pub fn drafts(&self) -> &BTreeMap<Hash, Checksum> {
         &self.drafts
-    }
-
-    /// The stamps of the files, other than drafts, that a store has opened since the last call.
-    pub fn take_opened(&self) -> Vec<Hash> {
-        let opened = std::mem::take(&mut *self.opened.lock().expect("no holder panics"));
-        opened.iter().filter_map(|path| path.file_name()?.to_str()?.parse().ok()).collect()
     }
 
     /// Makes the next bytes of `from` a durable draft.

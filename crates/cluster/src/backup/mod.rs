@@ -3,7 +3,6 @@
 //! ```text
 //! backup.json    the manifest. It is replaced last, so a backup that breaks off leaves the one before
 //! files/STAMP    the files that it names
-//! reread         where the next backup goes on reading those back, if they are too many to read at once
 //! ```
 
 mod chains;
@@ -11,7 +10,6 @@ mod contents;
 mod earlier;
 mod folder;
 mod manifest;
-mod rereading;
 mod restore;
 mod shelf;
 mod take;

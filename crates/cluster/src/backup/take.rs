@@ -46,8 +46,6 @@ struct Taker<'a> {
     flawed: BTreeSet<Hash>,
     /// Each file of a node gets one more chance after a repair, which costs no attempt.
     repaired: BTreeSet<(NodeId, String)>,
-    /// The attempts that failed for damage in the earlier backup. They do not count either.
-    rereads: usize,
     failed: BTreeSet<NodeId>,
     asked_last: Option<NodeId>,
     /// The nodes that the last attempt chose.
@@ -84,7 +82,6 @@ pub fn take_backup(
         fetched: BTreeMap::new(),
         flawed: BTreeSet::new(),
         repaired: BTreeSet::new(),
-        rereads: 0,
         failed: BTreeSet::new(),
         asked_last: None,
         sources: Vec::new(),
@@ -93,7 +90,7 @@ pub fn take_backup(
     while let Err(why) = &outcome
         && !why.is::<Irreplaceable>()
         && !why.is::<WayBack>()
-        && attempts < ATTEMPTS + taker.repaired.len() + taker.rereads
+        && attempts < ATTEMPTS + taker.repaired.len()
     {
         taker.prepare_to_retry(why);
         (outcome, attempts) = (taker.attempt(), attempts + 1);
@@ -101,7 +98,6 @@ pub fn take_backup(
     let manifest = outcome.with_context(|| format!("cannot back up to {}", dir.display()))?;
     let summary = BackupSummary::of(&manifest, |stamp| taker.folder.drafts().contains_key(stamp));
     taker.folder.commit(manifest, taker.earlier.as_ref().map(|it| &it.manifest))?;
-    taker.earlier.iter().for_each(|it| it.rereading.save(dir));
     // This is only for the metrics, so the backup stands if no node hears of it.
     _ = taker.sources.iter().any(|node| taker.source.report_backup(node).is_ok());
     Ok(summary)
@@ -262,13 +258,7 @@ impl Taker<'_> {
 
     /// A node may not know of its damage until its scrubber comes by, so it is told, and asked again.
     fn prepare_to_retry(&mut self, why: &anyhow::Error) {
-        let (asked_last, opened) = (self.asked_last.take(), self.folder.take_opened());
-        // The node is not to blame if the attempt has read a file that rotted in the backup.
-        if self.earlier.as_mut().is_some_and(|it| it.reread(opened)) {
-            self.rereads += 1;
-            return;
-        }
-        let Some(node) = asked_last else { return };
+        let Some(node) = self.asked_last.take() else { return };
         if let Some(Error::Damaged { path, .. }) = why.downcast_ref() {
             let own = self.fetched.values_mut().filter(|listing| listing.node == node);
             own.for_each(|listing| listing.files.retain(|file| file.path != *path));

@@ -70,8 +70,6 @@ impl FileSet {
 pub struct ReadOnlyDisk {
     /// Where each file really is.
     pub places: Arc<BTreeMap<String, PathBuf>>,
-    /// Gains the place of each file that is opened.
-    opened: Arc<Mutex<BTreeSet<PathBuf>>>,
     /// A file that is being read from end to end, with its path.
     in_bulk: Option<(String, Arc<dyn File>)>,
 }
@@ -82,9 +80,9 @@ enum ReadOnlyFile {
 }
 
 impl ReadOnlyDisk {
-    /// Opens nothing yet. It will note in `opened` the places of the files that it does.
-    pub fn new(places: BTreeMap<String, PathBuf>, opened: Arc<Mutex<BTreeSet<PathBuf>>>) -> Self {
-        Self { places: places.into(), opened, in_bulk: None }
+    /// Opens nothing yet.
+    pub fn new(places: BTreeMap<String, PathBuf>) -> Self {
+        Self { places: places.into(), in_bulk: None }
     }
 }
 
@@ -185,7 +183,7 @@ impl CopyCheck {
         let (path, segment) = (dir.path_of(name), name.number());
         let file = ReadOnlyFile::InBulk(BulkReader::open(&places[&path])?.into());
         let in_bulk = Some((path.clone(), Arc::new(file) as Arc<dyn File>));
-        let disk = ReadOnlyDisk { places, opened: Arc::default(), in_bulk };
+        let disk = ReadOnlyDisk { places, in_bulk };
         let dir = Dir::new(Arc::new(disk), dir.path);
         let spoilt = match inspection.finish(&dir) {
             Ok(Finding::Nothing) => Vec::new(),
@@ -246,7 +244,6 @@ impl Disk for ReadOnlyDisk {
             return Ok(file.clone());
         }
         let place = self.places.get(path).ok_or(ErrorKind::NotFound)?;
-        locked(&self.opened).insert(place.clone());
         Ok(Arc::new(ReadOnlyFile::Cached(fs::File::open(place)?)))
     }
 
@@ -341,6 +338,6 @@ fn a_store_whose_twin_lacks_the_last_batch_opens_for_reading() {
     let before = fs::read(twin).unwrap();
     append(2);
     fs::write(twin, before).unwrap();
-    let disk = Arc::new(ReadOnlyDisk::new(places, Arc::default()));
+    let disk = Arc::new(ReadOnlyDisk::new(places));
     assert_eq!(Store::open(disk, "log", Options::default()).unwrap().0.last_index(1), 2);
 }

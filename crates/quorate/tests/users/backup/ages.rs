@@ -27,8 +27,8 @@ fn age(desk: &Desk, count: usize, size: u64) {
     desk.write("backup/backup.json", checked::seal(&manifest));
 }
 
-/// A fleet that has been backed up, and a checkpoint in that backup.
-fn backed_up() -> (Desk, Value) {
+/// A fleet that has been backed up, with a checkpoint and older segments.
+fn backed_up() -> Desk {
     let desk = treasury(ONE_NODE);
     let is_archived = |_| {
         crate::backup_files::approve_many(&desk, 10, 131_072);
@@ -38,14 +38,12 @@ fn backed_up() -> (Desk, Value) {
     // The checkpoint that wrote it is durable before a later one begins.
     crate::backup_files::approve_many(&desk, 80, 131_072);
     desk.json(BACK_UP);
-    let files = manifest(&desk)["logs"][0]["files"].as_array().unwrap().clone();
-    let checkpoint = files.into_iter().find(|it| it["path"].to_string().contains(".checkpoint"));
-    (desk, checkpoint.unwrap())
+    desk
 }
 
 #[test]
 fn a_backup_may_hold_more_files_than_one_request_can_name() {
-    let (desk, _) = backed_up();
+    let desk = backed_up();
     age(&desk, 70_000, 0);
     let summary = desk.json(BACK_UP);
     // The last page named the node's real files, so not all of them were sent again.
@@ -54,16 +52,18 @@ fn a_backup_may_hold_more_files_than_one_request_can_name() {
 }
 
 #[test]
-fn a_backup_reads_little_of_a_large_one_and_still_replaces_a_rotten_file_that_it_needs() {
-    let (desk, checkpoint) = backed_up();
-    let path = desk.path(&format!("backup/files/{}", checkpoint["stamp"].as_str().unwrap()));
+fn a_repeated_backup_replaces_every_rotten_file_however_large_it_is() {
+    let desk = backed_up();
+    // It is history, which nothing reads in order to open the copy.
+    let files = manifest(&desk)["logs"][0]["files"].as_array().unwrap().clone();
+    let segments = files.iter().filter(|it| it["path"].as_str().unwrap().ends_with(".log"));
+    let oldest = segments.min_by_key(|it| it["path"].as_str()).unwrap();
+    let path = desk.path(&format!("backup/files/{}", oldest["stamp"].as_str().unwrap()));
     let (file, bytes) =
         (File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
-    file.write_all_at(&[!bytes[40]], 40).unwrap();
+    file.write_all_at(&[!bytes[bytes.len() / 2]], bytes.len() as u64 / 2).unwrap();
     // The manifest is now newer than that file, as after rot, which leaves no trace in a file's time.
-    age(&desk, 16_000, GIB / 16);
-    let said = desk.ok(&format!("{BACK_UP} --json > summary.json && grep rchar /proc/$$/io"));
-    let read: u64 = said.split_whitespace().next_back().unwrap().parse().unwrap();
-    assert!((GIB..20 * GIB).contains(&read), "of 1,000 GiB it read {read} bytes");
+    age(&desk, 4, GIB);
+    desk.json(BACK_UP);
     desk.ok("quorate fleet backup --verify backup");
 }
