@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use quorate_api::{NETWORK_HEADER, NODE_HEADER};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_node::backup::{Asked, Listing, StoreKind, Wanted};
+use quorate_node::backup::{Asked, Listing, Packs, Shelved, StoreKind, Wanted};
 use quorate_protocol::{NodeId, ShardId, fleet::Node, reply::Progress};
 use quorate_server::AccessList;
 use reqwest::StatusCode;
@@ -85,6 +85,11 @@ impl Source {
     /// Has the node inspect one of its files.
     pub fn report_damage(&self, node: &Node, path: &str) -> Result<()> {
         accepted(self.ask(node, &Asked::Inspection { damaged: path.into() })?).map(drop)
+    }
+
+    /// Has the node read the packs of these entries from the shelf's stores.
+    pub fn read_packs(&self, node: &Node, shelved: Shelved) -> Result<Packs> {
+        json(self.ask(node, &Asked::Shelf { shelved })?)
     }
 
     /// Tells the node that a backup is complete.

@@ -6,6 +6,8 @@
 //! pins the files and begins a *session*, and the reply to every page but the last is the session's
 //! ticket. The node only ticks off its own listing, so no number of pages makes it hold more than that.
 
+mod packs;
+
 use crate::backend::Node;
 use crate::input::Input;
 use quorate_core::{Cut, PinnedFiles};
@@ -21,7 +23,9 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, path::Path};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
+
+pub use packs::{Packs, Shelved};
 
 /// The loop encrypts and sends this much before its other work gets a turn.
 const PIECE_BYTES: u64 = 256 << 10;
@@ -56,6 +60,11 @@ pub enum Asked {
         /// Always true.
         provers: bool,
     },
+    /// The reply is a [`Packs`].
+    Shelf {
+        /// The entries whose packs the node is to read from the stores.
+        shelved: Shelved,
+    },
     /// Says that a backup is complete, for the metrics. The reply is empty.
     Done {
         /// Always true.
@@ -75,24 +84,26 @@ struct Fields {
     damaged: Option<String>,
     provers: Option<bool>,
     done: Option<bool>,
+    shelved: Option<Shelved>,
 }
 
 impl TryFrom<Fields> for Asked {
     type Error = &'static str;
 
     fn try_from(
-        Fields { store, held, ticket, more, damaged, provers, done }: Fields,
+        Fields { store, held, ticket, more, damaged, provers, done, shelved }: Fields,
     ) -> Result<Self, Self::Error> {
         const PATH_BYTES: usize = 4096;
-        match (store, held, damaged, provers, done) {
-            (Some(store), Some(held), None, None, None) => {
+        match (store, held, damaged, provers, done, shelved) {
+            (Some(store), Some(held), None, None, None, None) => {
                 Ok(Self::Files(Wanted { store, held, ticket, more }))
             }
-            (None, None, Some(damaged), None, None) if damaged.len() <= PATH_BYTES => {
+            (None, None, Some(damaged), None, None, None) if damaged.len() <= PATH_BYTES => {
                 Ok(Self::Inspection { damaged })
             }
-            (None, None, None, Some(true), None) => Ok(Self::Provers { provers: true }),
-            (None, None, None, None, Some(true)) => Ok(Self::Done { done: true }),
+            (None, None, None, Some(true), None, None) => Ok(Self::Provers { provers: true }),
+            (None, None, None, None, Some(true), None) => Ok(Self::Done { done: true }),
+            (None, None, None, None, None, Some(shelved)) => Ok(Self::Shelf { shelved }),
             _ => Err("give `store` and `held`, or else the path that is `damaged`"),
         }
     }
@@ -165,6 +176,7 @@ pub(crate) fn start(node: &Node, provers: &[PublicKey], request: &[u8]) -> io::R
             return Ok(mpsc::channel(1).1);
         }
         Asked::Files(wanted) => wanted,
+        Asked::Shelf { shelved } => return packs::start(node, shelved),
         Asked::Inspection { damaged } => {
             input_queue.push(Input::Suspect(damaged));
             return Ok(mpsc::channel(1).1);
@@ -180,7 +192,7 @@ pub(crate) fn start(node: &Node, provers: &[PublicKey], request: &[u8]) -> io::R
         let taken = sessions().remove(&ticket).and_then(|it| it.send((wanted, out)).ok());
         return taken.map(|()| pieces).ok_or_else(|| io::Error::other("that session has ended"));
     }
-    let turn = TURNS.try_acquire().map_err(|_| io::Error::other("other backups are running"))?;
+    let turn = take_turn()?;
     let (to_pin, pinned) = oneshot::channel();
     input_queue.push(Input::Pin(to_pin));
     tokio::task::spawn_blocking(move || {
@@ -194,6 +206,10 @@ pub(crate) fn start(node: &Node, provers: &[PublicKey], request: &[u8]) -> io::R
         drop(turn);
     });
     Ok(pieces)
+}
+
+fn take_turn() -> io::Result<SemaphorePermit<'static>> {
+    TURNS.try_acquire().map_err(|_| io::Error::other("other backups are running"))
 }
 
 fn sessions() -> MutexGuard<'static, BTreeMap<u64, std::sync::mpsc::Sender<Page>>> {
@@ -219,7 +235,7 @@ fn turn_page(page: &mut Page) -> io::Result<()> {
 }
 
 fn send(node: NodeId, root: &Path, pinned: PinnedFiles, page: &mut Page) -> io::Result<()> {
-    let PinnedFiles { log, witness, cuts, lost_entries } = pinned;
+    let PinnedFiles { log, witness, cuts, lost_entries, .. } = pinned;
     let (set, unwanted) = match page.0.store {
         StoreKind::Log => (log, witness),
         StoreKind::Witness => (witness, log),

@@ -3,14 +3,17 @@
 use super::contents::StoreCopy;
 use super::folder::{Checksum, Folder};
 use super::manifest::{MANIFEST, Manifest};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use quorate_core::{BackedUp, Extent, LOG_DIR};
 use quorate_crypto::Hash;
+use quorate_node::backup::{Packs, Shelved};
+use quorate_planted::planted;
 use quorate_protocol::ShardId;
 use quorate_store::{SpoiltEntry, Store};
 use quorate_witness::StoredLedgers;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::path::Path;
 
 pub const ADVICE: &str = "it is unchanged, and a new backup needs another directory";
@@ -84,6 +87,35 @@ impl Earlier {
             has_lost_more.then_some("no node has its older outcomes")
         });
         lack.map_or(Ok(()), |why| Err(Irreplaceable(cut.shard, why.into()).into()))
+    }
+
+    /// Fails unless the shelf really has what `shard` leaves to it. `read_packs` has a node look.
+    pub fn check_shelved(
+        &self,
+        shard: &BackedUp,
+        read_packs: impl FnOnce(Shelved) -> Result<Packs>,
+    ) -> Result<()> {
+        let id = shard.extent().cut.shard;
+        let entries = shard.left_to_shelf(self.extent(id)?);
+        if entries.is_empty() || planted!("a-backup-believes-the-list-of-packs") {
+            return Ok(());
+        }
+        let unseen = || {
+            format!(
+                "the backup there may be the last copy of what shard {id} has shelved; {ADVICE}"
+            )
+        };
+        match read_packs(Shelved { shard: id, entries }).with_context(unseen)? {
+            Packs::Whole => Ok(()),
+            Packs::Lost(Range { start, end }) => {
+                let why = format!("no store has the pack of entries {start} to {}", end - 1);
+                Err(Irreplaceable(id, why).into())
+            }
+            Packs::Unread => {
+                Err(anyhow!("the node cannot read the shelf, and its log says why")
+                    .context(unseen()))
+            }
+        }
     }
 
     /// The copy that holds the shard, if it can be opened.

@@ -144,6 +144,7 @@ impl Taker<'_> {
             true => self.source.provers(entry(&fleet, witness.node)?)?,
             false => Vec::new(),
         };
+        self.check_shelved(&fleet, &logs, &contents.shards)?;
         self.asked_last = None;
         // An upgrade may have been finished meanwhile.
         let last = self.survey()?;
@@ -175,6 +176,24 @@ impl Taker<'_> {
             provers,
         };
         manifest.check_consistency().map(|()| manifest)
+    }
+
+    /// It may take long, so it comes after the copying, which must see the logs and the ledgers of one time.
+    fn check_shelved(
+        &mut self,
+        fleet: &FleetView,
+        logs: &[Listing],
+        shards: &[BackedUp],
+    ) -> Result<()> {
+        let Some(earlier) = &self.earlier else { return Ok(()) };
+        for Listing { node, cuts, .. } in logs {
+            self.asked_last = Some(*node);
+            for cut in cuts {
+                let read = |shelved| self.source.read_packs(entry(fleet, *node)?, shelved);
+                earlier.check_shelved(&shards[cut.shard as usize], read)?;
+            }
+        }
+        Ok(())
     }
 
     /// Fails if a backup of this fleet must not replace the earlier one.

@@ -23,7 +23,8 @@ use quorate_shard::Replay;
 use quorate_shard::state::{Clocks, Command, Draft, MAX_TIME_AHEAD_MS, ShardState};
 use quorate_store::{Error, FileSet, GroupId, Store};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::Range, sync::Arc};
 
 /// An extent is computed again to verify its backup, so that of an older log must stay as its release wrote it.
 const OLDEST_LEVEL_WITH_GENERATION: Level = 7;
@@ -38,6 +39,8 @@ pub struct PinnedFiles {
     pub cuts: Vec<Cut>,
     /// Entries that are damaged here, and that no replica has.
     pub lost_entries: BTreeSet<(ShardId, Index)>,
+    /// Each shard's list of packs.
+    pub packs: BTreeMap<ShardId, Arc<quorate_shelf::List>>,
 }
 
 /// An entry of a shard's log that is committed, and in the files.
@@ -65,7 +68,14 @@ impl PinnedFiles {
         let vetted = whole.filter(|it| !host.disk.store.withholds(it.group().id()));
         let cuts = vetted.map(cut).filter(|cut| !lacks.contains(&cut.shard));
         let lost = host.disk.lost_entries.iter().map(|&(id, at)| (Group::from_id(id).shard, at));
-        Self { log, witness, cuts: cuts.collect(), lost_entries: lost.collect() }
+        let packs = shards.iter().map(|(id, it)| (*id, it.state().shelving().list.clone()));
+        Self {
+            log,
+            witness,
+            cuts: cuts.collect(),
+            lost_entries: lost.collect(),
+            packs: packs.collect(),
+        }
     }
 }
 
@@ -171,7 +181,7 @@ impl BackedUp {
     }
 
     /// Why this lacks something that an earlier backup holds, if it may. What the retention has
-    /// dropped does not count. `store` is the one that it was read from.
+    /// dropped does not count, nor what is [left to the shelf](Self::left_to_shelf). `store` is the one that it was read from.
     pub fn lack_of(&self, earlier: &Extent, store: &Store) -> Result<Option<&'static str>, Stop> {
         let Extent { cut, first_index, is_whole, last_loss_ms, .. } = self.extent;
         let state = self.replay.reached().0;
@@ -192,6 +202,14 @@ impl BackedUp {
         } else {
             return Ok(None);
         }))
+    }
+
+    /// The entries that an earlier backup holds, and of which this has only a list of packs. The earlier one may be
+    /// their last copy, so it must stay until those packs have been seen whole.
+    pub fn left_to_shelf(&self, earlier: &Extent) -> Range<Index> {
+        let end =
+            self.extent.first_index.min(earlier.cut.index.min(self.shelving().list.last()) + 1);
+        earlier.first_index.max(self.shelving().kept_from)..end
     }
 
     /// Whether it comes from a restored fleet that was still on hold.

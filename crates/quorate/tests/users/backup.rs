@@ -6,6 +6,7 @@ mod disks;
 mod long_chains;
 mod old_copies;
 mod paused;
+mod shelved;
 
 use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
 use anyhow::Result;
