@@ -27,7 +27,7 @@ fn age(desk: &Desk, count: usize, size: u64) {
     desk.write("backup/backup.json", checked::seal(&manifest));
 }
 
-/// A fleet that has been backed up, with a checkpoint and older segments.
+/// A fleet that has been backed up, with a checkpoint and an archive.
 fn backed_up() -> Desk {
     let desk = treasury(ONE_NODE);
     let is_archived = |_| {
@@ -54,11 +54,11 @@ fn a_backup_may_hold_more_files_than_one_request_can_name() {
 #[test]
 fn a_repeated_backup_replaces_every_rotten_file_however_large_it_is() {
     let desk = backed_up();
-    // It is history, which nothing reads in order to open the copy.
+    // Opening the copy does not read the middle of an archive file.
     let files = manifest(&desk)["logs"][0]["files"].as_array().unwrap().clone();
-    let segments = files.iter().filter(|it| it["path"].as_str().unwrap().ends_with(".log"));
-    let oldest = segments.min_by_key(|it| it["path"].as_str()).unwrap();
-    let path = desk.path(&format!("backup/files/{}", oldest["stamp"].as_str().unwrap()));
+    let archives = files.iter().filter(|it| it["path"].as_str().unwrap().ends_with(".archive"));
+    let largest = archives.max_by_key(|it| it["size"].as_u64()).unwrap();
+    let path = desk.path(&format!("backup/files/{}", largest["stamp"].as_str().unwrap()));
     let (file, bytes) =
         (File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
     file.write_all_at(&[!bytes[bytes.len() / 2]], bytes.len() as u64 / 2).unwrap();
