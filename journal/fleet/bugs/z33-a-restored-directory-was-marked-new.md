@@ -26,3 +26,4 @@ The missing `log/` is noticed by [the record in each store](z35-an-old-copy-pass
 **Cost.** A restore makes about 15 more syncs for each node.
 
 **Tests.** `users/backup/disks.rs` has the three cases on processes, and both of its tests fail with the earlier program. `a_restore_of_the_last_release_counts_only_whole_and_only_once` has the old marks.
+Four tests of `users/restores.rs` had leant on the bug. They played a restore of 0.3.0 by deleting the file `owner`, which the mark `new` forgave. They now rewrite that file.

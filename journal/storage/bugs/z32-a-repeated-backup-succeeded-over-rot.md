@@ -16,4 +16,4 @@
 
 **Cost.** A repeated backup reads all of itself again, as in 0.9.0. The earlier design measured 3.7 to 4.4 s against 1.7 s for 5.8 GiB, and calculated 22 hours for a year at 500 decisions a second. At the 1.5 GiB a second of that measurement, 36 TB take about six hours. A shelf or a retention keeps a backup far smaller.
 
-**Test.** `a_repeated_backup_replaces_every_rotten_file_however_large_it_is` takes the place of the test which demanded that little is read.
+**Test.** `a_repeated_backup_of_any_size_replaces_a_rotten_file` takes the place of the test which demanded that little is read.

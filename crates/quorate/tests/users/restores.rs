@@ -44,7 +44,9 @@ fn restore_without_an_id(desk: &Desk) -> Stopper<'_> {
     let mut stand_ins: Value = checked::open(&desk.read("restored/stand-ins.json")).unwrap().value;
     stand_ins.as_object_mut().unwrap().remove("restore").unwrap();
     desk.write("restored/stand-ins.json", stand_ins.to_string());
-    desk.ok("sed -i /^restore/d restored/cluster.toml && rm restored/nodes/*/data/owner");
+    let network = stand_ins["earlier"]["network"].as_str().unwrap();
+    desk.ok("sed -i /^restore/d restored/cluster.toml");
+    desk.ok(&format!("sed -i 's/network .*/network {network}/' restored/nodes/*/data/owner*"));
     let path = desk.path("restored/nodes/0/node.peers.json");
     let mut peers: Value = checked::open(&fs::read_to_string(&path).unwrap()).unwrap().value;
     peers["network"] = stand_ins["earlier"]["network"].take();

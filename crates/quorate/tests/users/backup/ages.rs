@@ -52,18 +52,20 @@ fn a_backup_may_hold_more_files_than_one_request_can_name() {
 }
 
 #[test]
-fn a_repeated_backup_replaces_every_rotten_file_however_large_it_is() {
+fn a_repeated_backup_of_any_size_replaces_a_rotten_file() {
     let desk = backed_up();
-    // Opening the copy does not read the middle of an archive file.
-    let files = manifest(&desk)["logs"][0]["files"].as_array().unwrap().clone();
-    let archives = files.iter().filter(|it| it["path"].as_str().unwrap().ends_with(".archive"));
-    let largest = archives.max_by_key(|it| it["size"].as_u64()).unwrap();
-    let path = desk.path(&format!("backup/files/{}", largest["stamp"].as_str().unwrap()));
-    let (file, bytes) =
-        (File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
-    file.write_all_at(&[!bytes[bytes.len() / 2]], bytes.len() as u64 / 2).unwrap();
-    // The manifest is now newer than that file, as after rot, which leaves no trace in a file's time.
-    age(&desk, 4, GIB);
-    desk.json(BACK_UP);
-    desk.ok("quorate fleet backup --verify backup");
+    // Opening the copy reads a checkpoint, and not the middle of an archive file.
+    for kind in [".archive", ".checkpoint"] {
+        let files = manifest(&desk)["logs"][0]["files"].as_array().unwrap().clone();
+        let of_kind = files.iter().filter(|it| it["path"].as_str().unwrap().ends_with(kind));
+        let largest = of_kind.max_by_key(|it| it["size"].as_u64()).unwrap();
+        let path = desk.path(&format!("backup/files/{}", largest["stamp"].as_str().unwrap()));
+        let (file, bytes) =
+            (File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
+        file.write_all_at(&[!bytes[bytes.len() / 2]], bytes.len() as u64 / 2).unwrap();
+        // The manifest is now newer than that file, as after rot, which leaves no trace in a file's time.
+        age(&desk, 3, GIB);
+        desk.json(BACK_UP);
+        desk.ok("quorate fleet backup --verify backup");
+    }
 }
