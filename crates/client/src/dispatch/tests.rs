@@ -127,3 +127,33 @@ fn a_removed_node_is_passed_over_though_it_still_holds_the_shard() {
         assert_eq!(routes.pick(&job, now), expected);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug Z82: ")]
+async fn a_small_request_leaves_a_silent_node_however_often_it_has_moved() {
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut file = file(&mute.local_addr().unwrap().to_string());
+    file.nodes.push(file.nodes[0].clone());
+    file.nodes[1].id = 1;
+    let stays_after = |stalls| {
+        let (dialer, routes) = (Dialer::new(&file).unwrap(), Routes::new(&file, None, 1));
+        let mut dispatcher = Dispatcher::new(
+            dialer,
+            routes,
+            Options::default(),
+            Arc::default(),
+            Omissions::default(),
+            unbounded_channel().0,
+        );
+        let (read, life) =
+            (Request::Committee { committee: "a".parse().unwrap() }, Duration::from_secs(60));
+        let mut job = Job::new(read, Some(0), Sink::Nobody, dispatcher.now, life);
+        job.stalls = stalls;
+        dispatcher.attempt(job);
+        assert!(dispatcher.link(0).has_jobs());
+        dispatcher.leave(0);
+        dispatcher.link(0).has_jobs()
+    };
+    assert!(!stays_after(0));
+    assert!(!stays_after(MAX_MOVES), "open bug Z82: it stays with its third node");
+}

@@ -137,3 +137,13 @@ fn release_0_9_alone_treats_a_stamped_committee_as_one_of_its_own_that_has_revok
         assert!(said.ends_with("\n0\n11\n"), "its payer pays, and this release's holds: {said}");
     }
 }
+
+/// A cure may refuse any of these steps, so a step that fails ends the story with nothing paid.
+#[test]
+#[should_panic(expected = "open bug Z53: ")]
+fn release_0_9_pays_no_key_that_left_a_stamped_committee_in_a_freeze() {
+    let (_networks, sh) = restored_fleet();
+    let story = [FOUND, GO_BACK, REMOVE, THAW_AND_PAY].join("\n");
+    let said = sh(&format!("set +e; (set -e; {story}); true"));
+    assert!(!said.ends_with("\n0\n"), "open bug Z53: it pays: {said}");
+}

@@ -7,6 +7,7 @@ mod desk;
 mod faults;
 mod formats;
 mod manual;
+mod open_bugs;
 #[path = "../cluster/prometheus.rs"]
 mod prometheus;
 mod rig;

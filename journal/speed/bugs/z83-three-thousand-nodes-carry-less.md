@@ -1,0 +1,22 @@
+# Z83: 3,000 nodes carry less than 300 on the same machines
+
+> Open. At twice the peak they held requests for 48 s, and a storm made 99,790 decisions expire.
+
+**Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
+
+**How it showed.** Each figure is one run on 100 noisy servers of four cores, with 50 shards. The generators lost time too, so the bench calls every run void. No run had a violation.
+
+| Run | Finished a second | Nodes' cores | Writes in ms: median; p99; longest | Opens refused |
+|---|---:|---:|---|---:|
+| 300 nodes, twice the peak | 100,005 | 51 | 37; 216; 561 | 0 |
+| 3,000 nodes, the peak | 49,742 | 98 | 54; 2,753; 11,403 | 83 |
+| 3,000 nodes, twice the peak | 81,125 | 140 | 301; 34,079; 47,972 | 197,845 |
+| 3,000 nodes, `storm.toml` | 36,703 | 146 | 319; 17,564; 22,020 | 100,790 |
+
+In the storm 99,790 accepted decisions expired, and 77,815 at twice the peak. A calm run has about 1,200.
+
+**Cause.** It is not traced, and small fleets did not reproduce it. The 30 witnesses of a machine [wake and sync at the same instants](z80-every-expiry-makes-every-node-sync.md), and its replicas queue behind them. The longest waits fit the client's order, which sends opens after all votes and late ones last. As a lead, forwarding nodes dial all of a shard's replicas after 200 ms of silence, and the fleet's connections rose from 107,000 to 418,000.
+
+**Cures.** None has been tried at that size. The next run should have the cures of Z80, Z82 and Z84, and keep its logs.
+
+**Test.** There is none, since it has shown only on many machines.
