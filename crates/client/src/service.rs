@@ -124,6 +124,28 @@ impl Client {
         self.knowledge.roster.learned().history
     }
 
+    /// As [`Service::attestation`] for one committee, and it also covers these decisions and the shard's time.
+    pub async fn attestation_of_decisions(
+        &self,
+        nonce: Nonce,
+        committee: Name,
+        decisions: Vec<Id>,
+        elsewhere: bool,
+    ) -> Result<Attestation, Error> {
+        self.attest(Request::Attest { nonce, committees: vec![committee], decisions }, elsewhere)
+            .await
+    }
+
+    async fn attest(&self, request: Request, elsewhere: bool) -> Result<Attestation, Error> {
+        if !elsewhere {
+            return Ok(ask!(self, request, Reply::Attestation(it) => *it)?);
+        }
+        let nodes = self.network().await?.nodes;
+        let next = nodes.get(self.knowledge.detours.fetch_add(1, Relaxed) % nodes.len().max(1));
+        let client = next.map_or_else(|| self.clone(), |it| self.via(it.id));
+        Ok(ask!(client, request, Reply::Attestation(it) => *it)?)
+    }
+
     async fn fetch_history(&self, roster: &Roster) -> Result<(), Error> {
         let page = |links, orders| async move {
             let request = Request::Roster { paged: true, links, orders };
@@ -152,14 +174,11 @@ impl Service for Client {
         committees: &[Name],
         elsewhere: bool,
     ) -> Result<Attestation, Error> {
-        let request = Request::Attest { nonce, committees: committees.into() };
-        if !elsewhere {
-            return Ok(ask!(self, request, Reply::Attestation(it) => *it)?);
-        }
-        let nodes = self.network().await?.nodes;
-        let next = nodes.get(self.knowledge.detours.fetch_add(1, Relaxed) % nodes.len().max(1));
-        let client = next.map_or_else(|| self.clone(), |it| self.via(it.id));
-        Ok(ask!(client, request, Reply::Attestation(it) => *it)?)
+        self.attest(
+            Request::Attest { nonce, committees: committees.into(), decisions: Vec::new() },
+            elsewhere,
+        )
+        .await
     }
 
     async fn links(

@@ -6,7 +6,9 @@
 
 use crate::fleet::readiness;
 use crate::host::{Host, Origin, Pending};
-use quorate_protocol::attestation::{Attestation, AttestedCommittee};
+use quorate_protocol::attestation::{
+    Attestation, AttestedCommittee, AttestedDecision, AttestedDecisions,
+};
 use quorate_protocol::listing::ListedPage;
 use quorate_protocol::{Answer, NodeId, Reply, Request, Response, Unknown, Verified};
 use quorate_shard::Ticket;
@@ -18,6 +20,8 @@ pub(crate) struct SignedRead {
     /// One place for each read.
     responses: Vec<Option<Response>>,
     unanswered: usize,
+    /// The reads that begin once all the others have their answers. They have the last places.
+    later: Vec<Verified>,
 }
 
 impl Host {
@@ -26,7 +30,7 @@ impl Host {
         &mut self,
         ticket: Ticket,
         request: Verified,
-        reads: Vec<Verified>,
+        [reads, later]: [Vec<Verified>; 2],
     ) -> Vec<Pending> {
         // No client would accept this node's signature, so it had better try another node at once.
         if !readiness::is_member(self) {
@@ -39,11 +43,21 @@ impl Host {
                 .push((ticket, Response { answer, served_by: self.id() }));
             return Vec::new();
         }
-        let (responses, unanswered) = (vec![None; reads.len()], reads.len());
-        let place =
-            self.io.signed_reads.insert(SignedRead { ticket, request, responses, unanswered });
+        let unanswered = reads.len() + later.len();
+        let responses = vec![None; unanswered];
+        let place = self.io.signed_reads.insert(SignedRead {
+            ticket,
+            request,
+            responses,
+            unanswered,
+            later,
+        });
+        self.parts(place, 0, reads)
+    }
+
+    fn parts(&self, place: usize, first: u32, reads: Vec<Verified>) -> Vec<Pending> {
         let pending = |(nth, read)| Pending::new(self.clock(), Origin::Part { place, nth }, read);
-        (0..).zip(reads).map(pending).collect()
+        (first..).zip(reads).map(pending).collect()
     }
 
     /// Takes the answer to one read, and answers the client once it has them all.
@@ -51,8 +65,14 @@ impl Host {
         let waiting = &mut self.io.signed_reads[place];
         waiting.responses[nth as usize] = Some(response);
         waiting.unanswered -= 1;
-        if waiting.unanswered > 0 {
+        if waiting.unanswered > waiting.later.len() {
             return;
+        }
+        if waiting.unanswered > 0 {
+            let first = (waiting.responses.len() - waiting.later.len()) as u32;
+            let later = std::mem::take(&mut waiting.later);
+            let parts = self.parts(place, first, later);
+            return self.io.returned.extend(parts.into_iter().map(Into::into));
         }
         let SignedRead { ticket, request, responses, .. } = self.io.signed_reads.remove(place);
         let (answers, servers): (Vec<Answer>, Vec<NodeId>) =
@@ -88,11 +108,13 @@ impl Host {
             Ok(Reply::Committee(view)) => Some(AttestedCommittee::from(view)),
             _ => None,
         }));
+        let decisions = attested_decisions(&answers);
         match (request, answers.swap_remove(0)) {
             (Request::Attest { nonce, .. }, _) if !attested.is_empty() => {
                 let fleet = self.settings.stand_ins.restore.unwrap_or(self.network);
                 let version = self.witness.roster().version();
-                let attestation = Attestation::new(fleet, *nonce, version, attested, sign);
+                let attestation =
+                    Attestation::new(fleet, *nonce, version, attested, decisions, sign);
                 Ok(Reply::Attestation(attestation.into()))
             }
             (Request::Listing { scope, .. }, Ok(Reply::Items(items))) => {
@@ -105,4 +127,17 @@ impl Host {
             }
         }
     }
+}
+
+/// Nothing unless one of the answers has the shard's clocks.
+fn attested_decisions(answers: &[Answer]) -> Option<AttestedDecisions> {
+    let dating = answers.iter().find_map(|it| match it {
+        Ok(Reply::Items(page)) => page.dating.as_ref(),
+        _ => None,
+    })?;
+    let each = answers.iter().filter_map(|it| match it {
+        Ok(Reply::Decision(view)) => Some(AttestedDecision::from(&**view)),
+        _ => None,
+    });
+    Some(AttestedDecisions { now_ms: dating.now_ms, each: each.collect() })
 }

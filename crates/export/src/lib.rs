@@ -19,7 +19,7 @@ pub mod verify;
 
 pub use allowed::AllowedGaps;
 pub use coverage::Coverage;
-pub use payments::Payments;
+pub use payments::{Payments, lacking_document};
 pub use quorate_gate_api::Voucher;
 pub use report::Report;
 pub use section::{Entry, Summary};
@@ -27,7 +27,9 @@ pub use section::{Entry, Summary};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use quorate_client::Client;
+use quorate_crypto::Hash;
 use quorate_files::Draft;
+use quorate_policy::Policy;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::{Millis, Name, Reference, Refusal};
@@ -69,6 +71,10 @@ pub trait Host {
         _reference: &Reference,
     ) -> impl Future<Output = Result<Option<Voucher>>> {
         async { Ok(None) }
+    }
+    /// The policy with this hash. It is asked for only after a voucher, if it takes that to tell who the gate is.
+    fn policy(&self, hash: Hash) -> impl Future<Output = Result<Arc<Policy>>> {
+        async move { anyhow::bail!("the policy {hash} is not here") }
     }
     /// So many more decisions are written.
     fn note_progress(&self, decisions: usize);

@@ -3,11 +3,13 @@
 //! An account's nonces have no gaps, and the chain counts them. So an auditor who has a voucher for each
 //! nonce knows that the vault has paid nothing else.
 
+use quorate_client::Policies;
 use quorate_client::words::count;
-use quorate_gate_api::{Landing, Voucher};
-use quorate_protocol::Reference;
+use quorate_crypto::Hash;
+use quorate_gate_api::{Landing, Voucher, gates};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Epoch, Reference};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +27,11 @@ pub(crate) fn payable(certificate: &Certificate) -> Option<&Reference> {
     let is_due =
         certificate.outcome == Outcome::Approved && certificate.epoch.config().policy.is_some();
     certificate.open.body.reference.as_ref().filter(|_| is_due)
+}
+
+/// The next document that it takes to tell who is the gate at the end of a vault's chain.
+pub fn lacking_document(chain: &[&Epoch], documents: &Policies) -> Option<Hash> {
+    gates(chain, |it| documents.get(it).cloned()).next()?.err()
 }
 
 impl Payments {

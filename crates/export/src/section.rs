@@ -12,10 +12,12 @@ use crate::payments::payable;
 use crate::{AllowedGaps, Coverage, Export, Host, Refused, Voucher, listing, spans};
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
-use quorate_client::Client;
 use quorate_client::words::count;
+use quorate_client::{Client, Policies};
 use quorate_crypto::PublicKey;
 use quorate_files::Version;
+use quorate_gate_api::VoucherError;
+use quorate_pins::unverified;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::listing::{Listing, ListingScope};
 use quorate_protocol::proof::{Chain, Receipt};
@@ -49,6 +51,8 @@ pub enum Entry {
     Listing(Box<Listing>),
     /// A gate's word for what became of an approval.
     Voucher(Box<Voucher>),
+    /// The text of a policy, if it takes that to tell which member is the gate. It comes before the vouchers.
+    Policy(String),
     /// A decision whose signatures are past the retention period.
     Unproven(Box<DecisionView>),
     /// Counts the values before it, so that a file cut short is noticed.
@@ -125,13 +129,28 @@ impl<H: Host> Section<'_, H> {
         Ok(written)
     }
 
-    async fn add_vouchers(&mut self, vault: Name) -> Result<()> {
+    async fn add_vouchers(&mut self, vault: Name, chain: &Chain) -> Result<()> {
         let (host, references) = (self.host, std::mem::take(&mut self.references));
         let mut vouchers = stream::iter(&references)
             .map(|it| host.voucher(vault, it))
             .buffered(VOUCHERS_IN_FLIGHT);
+        let (chain, mut documents) =
+            (Vec::from_iter(chain.links.iter().map(|it| &**it.epoch())), Policies::default());
         while let Some(voucher) = vouchers.next().await.transpose()? {
-            voucher.into_iter().try_for_each(|it| self.add(&Entry::Voucher(it.into())))?;
+            let Some(voucher) = voucher else { continue };
+            loop {
+                match voucher.check(&chain, |it| documents.get(it).cloned()) {
+                    Err(VoucherError::Lacks(hash)) => {
+                        let policy = host.policy(hash).await?;
+                        self.add(&Entry::Policy(policy.text().into()))?;
+                        documents.add(policy);
+                    }
+                    // A verifier counts its approval as having none.
+                    Ok(()) | Err(VoucherError::Revoked) => break,
+                    Err(why) => return Err(unverified(why)),
+                }
+            }
+            self.add(&Entry::Voucher(voucher.into()))?;
         }
         Ok(())
     }
@@ -383,7 +402,7 @@ impl Export {
                 Err(why) => return Err(why.into()),
             }
         }
-        export.add_vouchers(committee).await?;
+        export.add_vouchers(committee, &chain).await?;
         views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
         let (mut coverage, last_listing) = contents.coverage().await?;
         for listing in listed.listings.into_iter().chain([last_listing]) {

@@ -9,11 +9,11 @@
 
 mod voucher;
 
-pub use voucher::{Landing, TransactionHash, Voucher};
+pub use voucher::{Landing, TransactionHash, Voucher, VoucherError, gates};
 
 use quorate_crypto::{Hash, PublicKey};
 use quorate_policy::{Address, Movement, Units};
-use quorate_protocol::attestation::Attestation;
+use quorate_protocol::attestation::{Attestation, MAX_ATTESTED_DECISIONS};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::{EpochNumber, Id, Millis, Name, Nonce, Payload, Reference, Vote};
@@ -24,7 +24,7 @@ pub const MAX_LINE_BYTES: usize = 16 << 20;
 /// How many connections the gate attends at once. Others wait for their turn.
 pub const MAX_CALLS: usize = 32;
 /// The most decisions and raises in one request, and the most payments in one answer.
-pub const MAX_BATCH: usize = 64;
+pub const MAX_BATCH: usize = MAX_ATTESTED_DECISIONS;
 
 /// A reply, or why the gate refused the whole request.
 pub type Answer = Result<Reply, String>;
@@ -48,21 +48,21 @@ pub enum Request {
     Challenge,
     /// Asks for votes and signatures.
     Act(Box<Act>),
-    /// Shows the certificate of a decision that has ended, in case that rules its payment out.
-    Ended { vault: Name, certificate: Box<Certificate> },
+    /// The text of a policy that the gate has been given.
+    Document(Hash),
     /// A vault's payments on a chain, from this nonce on.
     Payments { vault: Name, chain: u64, from: u64 },
     /// What has become of a reference.
     Find { vault: Name, reference: Reference },
 }
 
-/// The work that one fresh read of a vault is to allow. Even with none, the read counts towards waits.
+/// The work that one fresh read of a vault is to allow. Even with none, it counts towards waits if it covers a decision.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Act {
     /// The vault's name.
     pub vault: Name,
-    /// A node's answer to a [`Request::Challenge`].
+    /// A node's answer to a [`Request::Challenge`]. It must cover the decisions.
     pub attestation: Attestation,
     /// Decisions to vote on or to pay. One is paid only if it comes with an offer.
     pub decisions: Vec<(Certificate, Option<Offer>)>,
@@ -117,6 +117,7 @@ pub enum Reply {
     Challenge(Nonce),
     /// One for each decision, and then one for each raise.
     Verdicts(Vec<Verdict>),
+    Document(Option<String>),
     Payments(Vec<Payment>),
     Found(Option<Box<Fate>>),
 }
@@ -158,6 +159,17 @@ pub struct Standing {
     pub owed: Vec<Owed>,
     /// One more than the nonce of its last payment on the chain.
     pub next_nonce: Option<u64>,
+    /// How its record began.
+    pub birth: Birth,
+}
+
+/// How a gate's record began.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth {
+    /// The time of day, by the gate's machine.
+    pub at_ms: Millis,
+    /// Whether it replaced a lost one, and so does not know what that has paid.
+    pub replaces: bool,
 }
 
 /// A decision that the gate has approved.
@@ -204,7 +216,7 @@ pub enum Verdict {
     Sealed(Box<Fate>),
     /// It has nothing more to do with this decision.
     Dropped,
-    /// It opened before the gate's record replaced a lost one, which may have paid it. This one never will.
+    /// A lost record or another gate may have paid it. This record never will.
     Unknown,
 }
 

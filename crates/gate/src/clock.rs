@@ -1,29 +1,45 @@
-//! The gate's time. Whoever controls the network may control the time of day too, so each use of the
-//! time takes the reading that is safe for it.
+//! The gate's own time. Whoever controls the network may control the time of day too, so the time of day can
+//! only make the gate wait. Limits run on a count of the time that the gate has run, which its record keeps.
 
+use crate::Record;
+use anyhow::Result;
 use quorate_client_core::Moment;
 use quorate_planted::planted;
 use quorate_protocol::Millis;
+
+/// A crash takes at most so much from the count, which then keeps each limit's charges for that much longer.
+pub(crate) const SAVE_EVERY_MS: Millis = 5000;
 
 pub(crate) struct Clock {
     read: Box<dyn Fn() -> Moment>,
     start: Moment,
     /// What [`Self::steady_ms`] gave at the start.
     steady_start_ms: Millis,
+    saved_ms: Millis,
+}
+
+/// This machine's clocks. Its uptime is the kernel's raw count, which no time server can speed up.
+pub fn machine_clocks() -> Moment {
+    let raw = rustix::time::clock_gettime(rustix::time::ClockId::MonotonicRaw);
+    Moment { uptime_ms: (raw.tv_sec * 1000 + raw.tv_nsec / 1_000_000) as Millis, ..Moment::now() }
 }
 
 impl Clock {
-    /// `floor_ms` is the latest steady time in the record.
-    pub fn new(read: Box<dyn Fn() -> Moment>, floor_ms: Millis) -> Self {
-        let start = read();
-        Self { read, start, steady_start_ms: start.wall_ms.max(floor_ms) }
+    /// It counts on from the record's count. How long the gate was down, only the time of day could say.
+    pub fn new(read: Box<dyn Fn() -> Moment>, record: &Record) -> Result<Self> {
+        let (start, saved_ms) = (read(), record.steady_ms()?);
+        let steady_start_ms = match planted!("gate-counts-its-downtime") {
+            false => saved_ms,
+            true => saved_ms.max(start.wall_ms),
+        };
+        Ok(Self { read, start, steady_start_ms, saved_ms })
     }
 
     pub fn now(&self) -> Moment {
         (self.read)()
     }
 
-    /// The time by which windows move. It follows the uptime, so a clock that jumps ahead frees no limit.
+    /// The time by which windows move.
     pub fn steady_ms(&self) -> Millis {
         let now = self.now();
         if planted!("gate-windows-follow-the-time-of-day") {
@@ -32,9 +48,18 @@ impl Clock {
         self.steady_start_ms + (now.uptime_ms - self.start.uptime_ms)
     }
 
-    /// Whether a deadline has passed. A clock that is set back does not bring it back.
+    /// Keeps the count, if that is due. A charge keeps it too.
+    pub fn save(&mut self, record: &Record) -> Result<()> {
+        let steady_ms = self.steady_ms();
+        if steady_ms >= self.saved_ms + SAVE_EVERY_MS {
+            record.set_steady_ms(steady_ms)?;
+            self.saved_ms = steady_ms;
+        }
+        Ok(())
+    }
+
+    /// Whether a deadline has passed by the time of day. That may be wrong either way, so nothing lasting follows.
     pub fn is_past(&self, deadline_ms: Millis) -> bool {
-        let now = self.now();
-        now.wall_ms.max(self.start.wall_ms + (now.uptime_ms - self.start.uptime_ms)) >= deadline_ms
+        self.now().wall_ms >= deadline_ms
     }
 }

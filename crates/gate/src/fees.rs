@@ -44,9 +44,7 @@ impl Gate {
             "its fee cannot rise by a tenth, since {}",
             dearer.as_ref().err().map_or("the live policy's `max_fee` is too low", String::as_str)
         );
-        let voucher = &payment.newest().voucher;
-        let signer = self.signer_of(&voucher.gate.key).unwrap_or_else(|| self.signers[0].clone());
-        let transaction = self.sign(vault, &*signer, &payment, new, clear)?;
+        let transaction = self.sign(vault, &payment, new, clear)?;
         payment.transactions.push(transaction);
         if let Ok((_, charges)) = dearer
             && !planted!("gate-raises-a-cap-for-free")

@@ -1,26 +1,23 @@
 //! Answers the relay's requests. Those that come together share one commit, and no answer leaves before it.
 
 use crate::clock::Clock;
-use crate::record::Birth;
-use crate::vault::Vault;
+use crate::vault::{Sight, Vault};
 use crate::{Record, Stop, Token, address_of, refused, require};
 use anyhow::{Context as _, Result, ensure};
 use quorate_client_core::{Challenge, Fleet, Moment, Roster};
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_gate_api::{
-    Account, Act, Answer, MAX_BATCH, Overview, Owed, Reply, Request, Standing, Verdict,
+    Account, Act, Answer, Birth, Fate, MAX_BATCH, Overview, Owed, Reply, Request, Standing, Verdict,
 };
 use quorate_keys::Signer;
+use quorate_protocol::Name;
 use quorate_protocol::proof::Trust;
-use quorate_protocol::{Millis, Name};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 /// How many challenges may await their answers. The oldest makes way for a new one.
 const MAX_CHALLENGES: usize = 4096;
-/// How long after its deadline a promise is kept, if the gate is never shown how its decision ended.
-const PROMISE_KEPT_MS: Millis = 7 * 86_400_000;
 
 /// What a gate is made from.
 pub struct Setup {
@@ -52,6 +49,8 @@ pub struct Gate {
     pub(crate) context: Context,
     pub(crate) token: Box<dyn Token>,
     pub(crate) signers: Vec<Arc<dyn Signer>>,
+    /// All the keys as a member that it has had with this record.
+    pub(crate) member_keys: BTreeSet<PublicKey>,
     pub(crate) vaults: BTreeMap<Name, Vault>,
     challenges: VecDeque<Challenge>,
 }
@@ -68,14 +67,15 @@ impl Gate {
         let record = Record::open(&record, &*token)?;
         let roster = Roster::new(trust, fleet);
         if let Some(history) = record.roster()? {
-            // It may rest on a key that the cluster file has since distrusted. The relay then brings another.
-            _ = roster.learn(history);
+            // It may be that of a fleet which has since been lost. The relay then brings another.
+            _ = roster.learn_from_present(history);
         }
         let vault = |key: crate::AssetKey| Ok((key.vault, Vault::new(key, &record)?));
         let vaults = token.keys().into_iter().map(vault).collect::<Result<_>>()?;
-        let (birth, clock) = (record.birth()?, Clock::new(clock, record.steady_ms()?));
+        let (birth, clock) = (record.birth()?, Clock::new(clock, &record)?);
+        let member_keys = record.add_member_keys(signers.iter().map(|it| it.public_key()))?;
         let context = Context { record, birth, clock, roster, verifier: BulkVerifier::default() };
-        Ok(Self { context, token, signers, vaults, challenges: VecDeque::new() })
+        Ok(Self { context, token, signers, member_keys, vaults, challenges: VecDeque::new() })
     }
 
     /// Answers each request in turn. If this fails, the gate must be dropped, and nobody gets an answer.
@@ -83,12 +83,36 @@ impl Gate {
         self.context.record.begin()?;
         let answers = requests.into_iter().map(|request| survivable(self.answer(request)));
         let answers = answers.collect::<Result<_>>()?;
+        self.context.clock.save(&self.context.record)?;
         self.context.record.commit(&*self.token)?;
         Ok(answers)
     }
 
     pub(crate) fn signer_of(&self, key: &PublicKey) -> Option<Arc<dyn Signer>> {
         self.signers.iter().find(|it| it.public_key() == *key).cloned()
+    }
+
+    /// The key that vouches for a vault. Until the gate has the right one, it uses one whose word does not count.
+    pub(crate) fn voucher_signer(&self, vault: Name) -> Arc<dyn Signer> {
+        let present = self.vaults[&vault].gate_key.and_then(|it| self.signer_of(&it));
+        present.unwrap_or_else(|| self.signers[0].clone())
+    }
+
+    /// Signs a fate's vouchers again, if the vault has replaced the key that made them.
+    pub(crate) fn renewed(&self, vault: Name, mut fate: Fate) -> Result<Fate> {
+        let Some(signer) = self.vaults[&vault].gate_key.and_then(|it| self.signer_of(&it)) else {
+            return Ok(fate);
+        };
+        let vouchers = match &mut fate {
+            Fate::Never { voucher, .. } => vec![voucher],
+            Fate::Signed(payment) => {
+                payment.transactions.iter_mut().map(|it| &mut it.voucher).collect()
+            }
+        };
+        for it in vouchers.into_iter().filter(|it| it.gate.key != signer.public_key()) {
+            *it = self.vouch(vault, &it.reference, it.id, it.transaction)?;
+        }
+        Ok(fate)
     }
 
     fn answer(&mut self, request: Request) -> Result<Reply, Stop> {
@@ -107,10 +131,9 @@ impl Gate {
                 Reply::Learned
             }
             Request::Roster(history) => {
-                context.roster.learn(*history).map_err(refused)?;
-                context
-                    .record
-                    .set_roster(&context.roster.learned().history.expect("one was just learned"))?;
+                context.roster.learn_from_present(*history).map_err(refused)?;
+                let known = context.roster.learned().history;
+                known.iter().try_for_each(|it| context.record.set_roster(it))?;
                 Reply::Learned
             }
             Request::Challenge => {
@@ -119,20 +142,18 @@ impl Gate {
                 Reply::Challenge(self.challenges[0].nonce())
             }
             Request::Act(act) => Reply::Verdicts(self.act(*act)?),
-            Request::Ended { vault, certificate } => {
-                find(vaults, vault)?;
-                let unread = Err("the gate has no fresh read of the vault".into());
-                let verdict = survivable(self.decide(vault, *certificate, None, &unread))?;
-                Reply::Verdicts(vec![verdict.unwrap_or_else(Verdict::Held)])
+            Request::Document(hash) => {
+                Reply::Document(context.record.document(hash)?.map(|it| it.text().into()))
             }
             Request::Payments { vault, chain, from } => Reply::Payments(context.record.payments(
                 find(vaults, vault)?.key.genesis,
                 chain,
                 from,
             )?),
-            Request::Find { vault, reference } => Reply::Found(
-                context.record.fate(find(vaults, vault)?.key.genesis, &reference)?.map(Box::new),
-            ),
+            Request::Find { vault, reference } => {
+                find(vaults, vault)?;
+                Reply::Found(self.fate(vault, &reference)?.map(Box::new))
+            }
         })
     }
 
@@ -153,12 +174,13 @@ impl Gate {
         let attested =
             attested.map_err(|why| refused(format!("the attestation does not count: {why}")))?;
         let clear = survivable(vault.read(&attested, context))?;
-        vault.drop_promises(&context.record, |it| {
-            context.clock.is_past(it.deadline_ms + PROMISE_KEPT_MS)
-        })?;
+        let sight = Sight::of(&attested, &vault.key, &clear);
+        sight.iter().try_for_each(|it| vault.note(*it, context))?;
         let mut verdicts = Vec::new();
         for (certificate, offer) in decisions {
-            verdicts.push(survivable(self.decide(name, certificate, offer, &clear))?);
+            let verdict =
+                sight.map_err(refused).and_then(|it| self.decide(name, certificate, offer, it));
+            verdicts.push(survivable(verdict)?);
         }
         for (reference, fees) in raises {
             verdicts.push(survivable(self.raise(name, &reference, fees, &clear))?);
@@ -191,6 +213,7 @@ fn standing(vault: &Vault, chain: u64, context: &Context) -> Result<Standing> {
         documents: vault.policies.keys().copied().collect(),
         roster_version: context.roster.learned().history.map_or(0, |it| it.version()),
         owed: vault.promises.values().map(|it| Owed { id: it.id, cost: it.cost }).collect(),
+        birth: context.birth,
         next_nonce: context.record.next_nonce(vault.key.genesis, chain)?,
     })
 }

@@ -9,9 +9,10 @@
 //! |---|---|
 //! | `gate` | Answers requests, and lets no signature out before the record has it |
 //! | `vault` | One vault's verified chain, its policies and its waits |
-//! | `rules` | When the gate votes, pays, or gives a reference up |
+//! | `rules` | When the gate votes and pays |
+//! | `endings` | When it vouches that a reference is never paid, and when it cannot know |
 //! | `fees` | The prices of a transaction, and when the gate signs a payment again |
-//! | `windows` | Limits over time |
+//! | `windows`, `clock` | Limits over time, and the count on which they run |
 //! | `record` | What survives a restart, in one SQLite file |
 //! | `ethereum` | The bytes of a transaction |
 //! | [`Token`], [`Pkcs11Token`] | The asset keys, and the mark that shows up an old copy of the record |
@@ -24,6 +25,7 @@
 #![warn(missing_docs)]
 
 mod clock;
+mod endings;
 mod ethereum;
 mod fees;
 mod gate;
@@ -35,6 +37,7 @@ mod token;
 mod vault;
 mod windows;
 
+pub use clock::machine_clocks;
 pub use ethereum::address_of;
 pub use gate::{Gate, Setup};
 pub use pkcs11::{PinRefused, Pkcs11Token};

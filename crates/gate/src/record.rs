@@ -9,16 +9,17 @@ use crate::rules::Promise;
 use crate::windows::Window;
 use alloy_primitives::U256;
 use anyhow::{Context, Result, ensure};
-use quorate_crypto::Hash;
-use quorate_gate_api::{Fate, MAX_BATCH, Payment};
+use quorate_crypto::{Hash, PublicKey};
+use quorate_gate_api::{Birth, Fate, MAX_BATCH, Payment};
 use quorate_planted::planted;
 use quorate_policy::{Policy, Units};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::{EpochNumber, Id, Millis, Reference};
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, params};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -36,15 +37,6 @@ const TABLES: &str = "
     CREATE TABLE charges (
         name TEXT NOT NULL, steady_ms INTEGER NOT NULL, total BLOB NOT NULL,
         PRIMARY KEY (name, steady_ms)) WITHOUT ROWID;";
-
-/// How a record began.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Birth {
-    /// The time of day. It pays nothing that opened before.
-    pub at_ms: Millis,
-    /// Whether it replaced a lost one, and so knows neither the nonces nor what the windows hold.
-    pub replaces: bool,
-}
 
 /// The gate's file, while it is open.
 pub struct Record {
@@ -151,9 +143,32 @@ impl Record {
         self.fact("birth")?.context("the record does not say when it was made")
     }
 
-    /// The steady time of the last charge.
+    /// The gate's count of the time that it has run, which starts at the record's birth.
     pub(crate) fn steady_ms(&self) -> Result<Millis> {
         Ok(self.fact("steady_ms")?.unwrap_or(self.birth()?.at_ms))
+    }
+
+    pub(crate) fn set_steady_ms(&self, steady_ms: Millis) -> Result<()> {
+        self.set_fact("steady_ms", &steady_ms)
+    }
+
+    /// Notes the gate's keys as a member, and returns all that it has ever had.
+    pub(crate) fn add_member_keys(
+        &self,
+        keys: impl Iterator<Item = PublicKey>,
+    ) -> Result<BTreeSet<PublicKey>> {
+        let mut all: BTreeSet<_> = self.fact("member_keys")?.unwrap_or_default();
+        all.extend(keys);
+        self.set_fact("member_keys", &all).map(|()| all)
+    }
+
+    /// The key whose vouchers count for a vault, as of the newest epoch that the gate has seen.
+    pub(crate) fn gate_key(&self, genesis: Hash) -> Result<Option<PublicKey>> {
+        self.fact(&format!("gate {genesis}"))
+    }
+
+    pub(crate) fn set_gate_key(&self, genesis: Hash, key: PublicKey) -> Result<()> {
+        self.set_fact(&format!("gate {genesis}"), &key)
     }
 
     pub(crate) fn roster(&self) -> Result<Option<RosterHistory>> {
@@ -263,7 +278,7 @@ impl Record {
             "REPLACE INTO charges VALUES (?, ?, ?)",
             params![window.to_string(), steady_ms as i64, total],
         )?;
-        self.set_fact("steady_ms", &steady_ms)
+        self.set_steady_ms(steady_ms)
     }
 
     fn fact<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {

@@ -1,18 +1,21 @@
-//! When the gate votes, pays, or gives a reference up.
+//! When the gate votes and pays.
+//!
+//! It acts only on a decision that a fresh read shows, in the generation that the decision's open names. One that
+//! is open there was never stopped or paid, whatever the fleet or the gate has lost since.
 //!
 //! It rejects only for what follows from the open and the policy that the decision captured. Those never
-//! change, so it cannot sign both ways after a rollback. For a limit, a hold or the live policy it stays silent.
+//! change, so it cannot sign both ways. For a limit, a hold or the live policy it stays silent.
 //!
 //! It pays only a decision that its own record says it approved. It checks everything again before it signs,
 //! since a vote never lapses, and a thief can keep one for days.
 
 use crate::gate::Gate;
-use crate::vault::{Clear, Life, Vault};
+use crate::vault::{Clear, Sight, Vault};
 use crate::windows::Charges;
 use crate::{Stop, address_of, ethereum, fees, refused, require};
 use anyhow::Result;
 use quorate_client_core::VerifiedCertificate;
-use quorate_crypto::{Reason, Signature};
+use quorate_crypto::{PublicKey, Reason, Signature};
 use quorate_gate_api::{Cost, Fate, Fees, Landing, Offer, Payment, Transaction, Verdict, Voucher};
 use quorate_keys::Signer;
 use quorate_planted::planted;
@@ -34,18 +37,21 @@ pub(crate) struct Promise {
     pub cost: Cost,
     pub deadline_ms: Millis,
     charges: Charges,
-    /// The generation in which it waited. Another may have lost a stop.
-    life: Life,
     /// The wait that it has served.
     wait_ms: Millis,
+    /// Who had approved it by then. Release 0.10.0 did not keep them.
+    #[serde(default)]
+    approvers: Option<Vec<PublicKey>>,
 }
 
-/// A verified decision whose last clause is this gate.
-struct Case {
-    vault: Name,
-    certificate: VerifiedCertificate,
-    signer: Arc<dyn Signer>,
-    id: Id,
+/// A verified decision, as a fresh read shows it.
+pub(crate) struct Case<'a> {
+    pub vault: Name,
+    pub certificate: VerifiedCertificate,
+    pub id: Id,
+    pub sight: Sight<'a>,
+    /// The member that is the last clause of its rule, all alone.
+    pub last: Option<PublicKey>,
 }
 
 /// What the captured policy and the live one allow together.
@@ -57,40 +63,28 @@ struct Terms {
 }
 
 impl Gate {
-    /// Does what is due for one decision. `clear` is why the vault is held, if it is.
+    /// Does what is due for one decision.
     pub(crate) fn decide(
         &mut self,
         vault: Name,
         certificate: Certificate,
         offer: Option<Offer>,
-        clear: &Result<Clear, String>,
+        sight: Sight,
     ) -> Result<Verdict, Stop> {
-        let certificate = self.vaults[&vault].verify(certificate, &self.context)?;
-        let birth = self.context.birth;
-        if certificate.opened_ms < birth.at_ms && !planted!("gate-pays-what-a-lost-record-paid") {
-            require!(birth.replaces, "it opened before the gate's record was made");
-            return Ok(Verdict::Unknown);
-        }
-        let Some(case) = self.case(vault, certificate)? else { return Ok(Verdict::Dropped) };
+        let certificate = self.vaults[&vault].verify(certificate, sight, &self.context)?;
+        let jury = certificate.jury().map_err(refused)?;
+        let name = jury.rule().and_then(|it| it.lone_last_member());
+        let last = jury.members().find(|it| Some(it.name) == name).map(|it| it.key);
+        let case = Case { vault, id: certificate.open.body.id(), certificate, sight, last };
         let (open, outcome) = (&case.certificate.open.body, case.certificate.outcome);
-        if outcome == Outcome::Open {
-            return self.vote(&case, clear);
+        if outcome == Outcome::Open && sight.is_in_generation_of(&open.terms) {
+            return self.vote(&case);
         }
         let Some(reference) = &open.reference else { return Ok(Verdict::Dropped) };
-        if let Some(fate) = self.fate(vault, reference)? {
-            self.drop_promise(&case)?;
-            return Ok(Verdict::Sealed(fate.into()));
+        match self.ending(&case, reference)? {
+            Some(verdict) => Ok(verdict),
+            None => self.pay(&case, reference, offer),
         }
-        if let Some(why) = self.why_never(&case) {
-            let voucher = self.vouch(vault, &*case.signer, reference, case.id, None)?;
-            return Ok(self.seal(vault, reference, Fate::Never { why, voucher })?);
-        }
-        if outcome != Outcome::Approved {
-            // The service has freed the reference, so another decision may yet pay it.
-            self.drop_promise(&case)?;
-            return Ok(Verdict::Dropped);
-        }
-        self.pay(&case, reference, offer, clear.clone().map_err(refused)?)
     }
 
     /// What the promises of all vaults reserve, apart from that of one decision.
@@ -101,25 +95,20 @@ impl Gate {
         others.map(|it| &it.charges).filter(|_| !planted!("gate-reserves-nothing")).collect()
     }
 
-    /// Nothing if the decision is not this gate's to judge.
-    fn case(&self, vault: Name, certificate: VerifiedCertificate) -> Result<Option<Case>, Stop> {
-        let jury = certificate.jury().map_err(refused)?;
-        let last_clause = jury.rule().and_then(|it| it.clauses.last()).map(|it| &it.members[..]);
-        let Some([gate]) = last_clause else { return Ok(None) };
-        let signer =
-            jury.members().find(|it| it.name == *gate).and_then(|it| self.signer_of(&it.key));
-        let id = certificate.open.body.id();
-        Ok(signer.map(|signer| Case { vault, certificate, signer, id }))
-    }
-
-    fn vote(&mut self, case: &Case, clear: &Result<Clear, String>) -> Result<Verdict, Stop> {
+    fn vote(&mut self, case: &Case) -> Result<Verdict, Stop> {
+        let Some(key) = case.last.filter(|it| self.member_keys.contains(it)) else {
+            return Ok(Verdict::Dropped);
+        };
+        let signer = self.signer_of(&key).ok_or_else(|| {
+            refused("it has captured a key that the gate no longer has, so withdraw it and open it again")
+        })?;
         let (vault, open) = (&self.vaults[&case.vault], &case.certificate.open.body);
         let captured = vault.policy_of(&case.certificate.epoch)?;
         let (reference, allowed) = match judge(case, &captured) {
             Ok(sound) => sound,
-            Err(flaw) => return Ok(cast(case, Choice::Reject, Some(&flaw))?),
+            Err(flaw) => return Ok(cast(case, &*signer, Choice::Reject, Some(&flaw))?),
         };
-        let clear = clear.clone().map_err(refused)?;
+        let clear = case.sight.clear.clone().map_err(refused)?;
         match self.fate(case.vault, reference)? {
             None => {}
             Some(Fate::Signed(it)) => {
@@ -129,14 +118,31 @@ impl Gate {
                 return Err(refused(format!("its reference is never paid, since {why}")));
             }
         }
-        require!(!self.context.clock.is_past(open.terms.deadline_ms), "its deadline has passed");
-        let approval = as_if_approved(case)?;
+        self.check_deadline(case, clear)?;
+        let approvers = Vec::from_iter(case.certificate.approvals.iter().map(|it| it.key));
+        let approval = as_if_approved(case, &approvers);
+        let tally = approval.tally();
+        require!(
+            tally.approvals == tally.threshold || planted!("gate-votes-early"),
+            "it awaits other approvals"
+        );
         if let Some(held) = vault.held_for_good(&approval) {
             return Err(refused(held.why));
         }
         let terms = terms(vault, case, captured, allowed)?;
-        if let Some(left_ms) = self.wait(case, &terms, clear) {
-            return Ok(Verdict::Waiting { left_ms });
+        let has_served = vault
+            .promises
+            .get(&case.id)
+            .is_some_and(|it| it.wait_ms >= terms.wait_ms && it.is_backed(case, vault));
+        if !has_served && terms.wait_ms > 0 && !planted!("gate-does-not-wait") {
+            let vault = self.vaults.get_mut(&case.vault).expect("the case is of a vault");
+            // It was open at some moment after the nonce was drawn.
+            let waited_ms = vault
+                .waited_ms(case.id, open.terms.deadline_ms)
+                .saturating_sub(clear.age_ms(&self.context));
+            if waited_ms < terms.wait_ms {
+                return Ok(Verdict::Waiting { left_ms: terms.wait_ms - waited_ms });
+            }
         }
         let reserved = self.reserved(Some(case.id));
         terms
@@ -145,37 +151,47 @@ impl Gate {
             .try_for_each(|it| terms.charges.check(it, &reserved, &self.context))?;
         let Terms { cost, wait_ms, charges, .. } = terms;
         let (id, reference, deadline_ms) = (case.id, reference.clone(), open.terms.deadline_ms);
-        let promise =
-            Promise { id, reference, cost, deadline_ms, charges, life: clear.life, wait_ms };
+        let mut promise = Promise {
+            id,
+            reference,
+            cost,
+            deadline_ms,
+            charges,
+            wait_ms,
+            approvers: Some(approvers),
+        };
+        if has_served {
+            // Whoever has approved since was not there for the wait.
+            let served = &self.vaults[&case.vault].promises[&id];
+            (promise.wait_ms, promise.approvers) = (served.wait_ms, served.approvers.clone());
+        }
         self.context.record.set_promise(open.genesis, &promise)?;
         self.vaults
             .get_mut(&case.vault)
             .expect("the case is of a vault")
             .promises
             .insert(id, promise);
-        Ok(cast(case, Choice::Approve, None)?)
+        Ok(cast(case, &*signer, Choice::Approve, None)?)
     }
 
+    /// For an approval that [has not ended](Self::ending) otherwise.
     fn pay(
         &mut self,
         case: &Case,
         reference: &Reference,
         offer: Option<Offer>,
-        clear: Clear,
     ) -> Result<Verdict, Stop> {
-        let vault = &self.vaults[&case.vault];
-        require!(
-            vault.promises.contains_key(&case.id)
-                || planted!("gate-pays-without-its-promise")
-                || planted!("gate-forgets-references"),
-            "the gate's record has no vote for it, so the gate's key as a member may be stolen"
-        );
+        let (vault, clear) =
+            (&self.vaults[&case.vault], case.sight.clear.clone().map_err(refused)?);
+        self.check_deadline(case, clear)?;
         let captured = vault.policy_of(&case.certificate.epoch)?;
         let (_, allowed) = judge(case, &captured).map_err(refused)?;
         let terms = terms(vault, case, captured, allowed)?;
-        if let Some(left_ms) = self.wait(case, &terms, clear) {
-            return Ok(Verdict::Waiting { left_ms });
-        }
+        require!(
+            vault.promises.get(&case.id).is_none_or(|it| it.wait_ms >= terms.wait_ms)
+                || planted!("gate-keeps-a-shorter-wait"),
+            "the live policy has a longer wait than it has served"
+        );
         if !planted!("gate-checks-limits-only-when-it-votes") {
             terms.policies.iter().try_for_each(|it| terms.charges.check(it, &[], &self.context))?;
         }
@@ -197,47 +213,27 @@ impl Gate {
             nonce,
             transactions: Vec::new(),
         };
-        let transaction =
-            self.sign(case.vault, &*case.signer, &payment, fees::first(offer.fees, cost), clear)?;
+        let transaction = self.sign(case.vault, &payment, fees::first(offer.fees, cost), clear)?;
         payment.transactions.push(transaction);
         terms.charges.charge(&self.context)?;
         Ok(self.seal(case.vault, reference, Fate::Signed(payment))?)
     }
 
-    /// Why an ended decision will never be paid, if the service keeps its reference all the same.
-    fn why_never(&self, Case { vault, certificate, .. }: &Case) -> Option<String> {
-        let is_late = self.context.clock.is_past(certificate.open.body.terms.deadline_ms);
-        match certificate.outcome {
-            Outcome::Withdrawn if planted!("gate-forgets-a-stop") => None,
-            Outcome::Withdrawn => certificate.stopper().map(|who| format!("{who} stopped it")),
-            Outcome::Interrupted => Some("its decision was interrupted".into()),
-            Outcome::Approved if is_late && !planted!("gate-pays-after-the-deadline") => {
-                Some("its deadline passed before the gate could pay it".into())
-            }
-            Outcome::Approved => self.vaults[vault].held_for_good(certificate).map(|it| it.why),
-            _ => None,
-        }
-    }
-
-    /// What is left of the decision's wait. One that it has served counts only in the same generation.
-    fn wait(&mut self, case: &Case, terms: &Terms, clear: Clear) -> Option<Millis> {
-        let vault = self.vaults.get_mut(&case.vault).expect("the case is of a vault");
-        let has_served = vault.promises.get(&case.id).is_some_and(|it| {
-            (it.life == clear.life || planted!("gate-waits-through-a-loss"))
-                && it.wait_ms >= terms.wait_ms
-        });
-        if has_served || terms.wait_ms == 0 || planted!("gate-does-not-wait") {
-            return None;
-        }
-        let waited_ms = vault.waited_ms(case.id, case.certificate.open.body.terms.deadline_ms);
-        terms.wait_ms.checked_sub(waited_ms).filter(|left_ms| *left_ms > 0)
+    /// Either clock can hold a payment back, so a late one needs both to be slow.
+    fn check_deadline(&self, case: &Case, clear: Clear) -> Result<(), Stop> {
+        let deadline_ms = case.certificate.open.body.terms.deadline_ms;
+        let shard_ms = case.sight.now_ms + clear.age_ms(&self.context);
+        let is_late = shard_ms >= deadline_ms && !planted!("gate-ignores-the-shards-time");
+        require!(!is_late, "its deadline has passed");
+        let is_late = self.context.clock.is_past(deadline_ms);
+        require!(!is_late, "its deadline has passed by the clock of the gate's machine");
+        Ok(())
     }
 
     /// The only place where an asset key is used.
     pub(crate) fn sign(
         &self,
         vault: Name,
-        signer: &dyn Signer,
         payment: &Payment,
         fees: Fees,
         clear: Clear,
@@ -253,19 +249,18 @@ impl Gate {
             nonce: *nonce,
             hash,
         };
-        let voucher = self.vouch(vault, signer, reference, *id, Some(landing))?;
+        let voucher = self.vouch(vault, reference, *id, Some(landing))?;
         Ok(Transaction { hash, fees, raw: Payload(raw.into()), voucher })
     }
 
-    fn vouch(
+    pub(crate) fn vouch(
         &self,
         vault: Name,
-        signer: &dyn Signer,
         reference: &Reference,
         id: Id,
         transaction: Option<Landing>,
     ) -> Result<Voucher> {
-        let genesis = self.vaults[&vault].key.genesis;
+        let (genesis, signer) = (self.vaults[&vault].key.genesis, self.voucher_signer(vault));
         let signature = signer.sign(&Voucher::message(genesis, reference, id, transaction))?;
         let gate = Endorsement { key: signer.public_key(), signature };
         Ok(Voucher { genesis, reference: reference.clone(), id, transaction, gate })
@@ -273,19 +268,32 @@ impl Gate {
 
     pub(crate) fn fate(&self, vault: Name, reference: &Reference) -> Result<Option<Fate>> {
         let fate = self.context.record.fate(self.vaults[&vault].key.genesis, reference)?;
-        Ok(fate.filter(|_| !planted!("gate-forgets-references")))
+        let fate = fate.filter(|_| !planted!("gate-forgets-references"));
+        fate.map(|it| self.renewed(vault, it)).transpose()
     }
 
-    fn seal(&mut self, vault: Name, reference: &Reference, fate: Fate) -> Result<Verdict> {
+    pub(crate) fn seal(
+        &mut self,
+        vault: Name,
+        reference: &Reference,
+        fate: Fate,
+    ) -> Result<Verdict> {
         let vault = self.vaults.get_mut(&vault).expect("the case is of a vault");
         self.context.record.seal(vault.key.genesis, reference, &fate)?;
         vault.drop_promises(&self.context.record, |it| it.reference == *reference)?;
         Ok(Verdict::Sealed(fate.into()))
     }
+}
 
-    fn drop_promise(&mut self, case: &Case) -> Result<()> {
-        let vault = self.vaults.get_mut(&case.vault).expect("the case is of a vault");
-        vault.drop_promises(&self.context.record, |it| it.id == case.id)
+impl Promise {
+    /// Whether those who had approved it for its whole wait still meet its rule. A thief could otherwise keep the
+    /// gate's vote until a revoked approval had been made up for, and stoppers would get no time after that.
+    pub fn is_backed(&self, case: &Case, vault: &Vault) -> bool {
+        let approvers = self
+            .approvers
+            .as_ref()
+            .filter(|_| self.wait_ms > 0 && !planted!("gate-forgets-who-waited"));
+        approvers.is_none_or(|it| vault.held_for_good(&as_if_approved(case, it)).is_none())
     }
 }
 
@@ -297,6 +305,11 @@ fn judge<'a>(case: &'a Case, captured: &Policy) -> Result<(&'a Reference, Allowe
     let transfer = transfer.map_err(|why| why.to_string())?;
     let allowed =
         captured.judge(&transfer, open.rule, opener(case)).map_err(|why| why.to_string())?;
+    if open.terms.deadline_ms.saturating_sub(case.certificate.opened_ms) <= allowed.wait_ms {
+        return Err(
+            "it would expire before its tier's wait is over, so open it with a longer life".into(),
+        );
+    }
     let Allowed { movement, gas, max_fee, .. } = allowed;
     match Charges::new(open.genesis, Cost { movement, gas, max_fee }, &[captured])
         .never_fits(captured)
@@ -327,31 +340,38 @@ fn opener(Case { certificate, .. }: &Case) -> Name {
     certificate.epoch.name_of(&certificate.open.body.opener).expect("a verified opener is a member")
 }
 
-/// The certificate as it would be with the gate's approval. It refuses unless that is the only one missing.
-fn as_if_approved(case: &Case) -> Result<Certificate, Stop> {
-    let mut approval = Certificate { outcome: Outcome::Approved, ..(*case.certificate).clone() };
-    approval
-        .approvals
-        .push(Endorsement { key: case.signer.public_key(), signature: Signature::ZERO });
-    let tally = approval.tally();
-    require!(
-        tally.approvals == tally.threshold || planted!("gate-votes-early"),
-        "it awaits other approvals"
-    );
-    Ok(approval)
+/// The certificate as it would be with only these approvals, and then the gate's.
+fn as_if_approved(case: &Case, approvers: &[PublicKey]) -> Certificate {
+    let unsigned = |key: &PublicKey| Endorsement { key: *key, signature: Signature::ZERO };
+    let approvals = approvers.iter().chain(&case.last).map(unsigned).collect();
+    Certificate { outcome: Outcome::Approved, approvals, ..(*case.certificate).clone() }
 }
 
-fn cast(case: &Case, choice: Choice, why: Option<&str>) -> Result<Verdict> {
-    let (epoch, voter) = (&case.certificate.epoch, case.signer.public_key());
+fn cast(case: &Case, signer: &dyn Signer, choice: Choice, why: Option<&str>) -> Result<Verdict> {
+    let (epoch, voter) = (&case.certificate.epoch, signer.public_key());
     let mut vote =
         Vote::signed_by(Subject::Decision, epoch, case.id, choice, voter, |_| Signature::ZERO);
     vote.signature = match why {
-        None => case.signer.sign(&vote.message())?,
+        None => signer.sign(&vote.message())?,
         Some(why) => {
             let plain = why.chars().map(|it| if it.is_ascii_graphic() { it } else { ' ' });
             let reason = Reason::try_from(String::from_iter(plain.take(Reason::MAX_BYTES)))?;
-            case.signer.sign(&reason.message(&vote.message())?)?.with_reason(&reason)?
+            signer.sign(&reason.message(&vote.message())?)?.with_reason(&reason)?
         }
     };
     Ok(Verdict::Vote(vote.into()))
+}
+
+#[test]
+fn a_promise_that_release_0_10_0_stored_is_read() {
+    let stored = r#"{"id":"f5b7a1c1b121f9268fb9596883ad31f72f6579c41c475f5e272bac9e5e896f2901a2ffbe08520000",
+        "reference":"two","cost":{"movement":{"chain":31337,"token":null,
+        "to":"0xaAaAaAaaAaAaAaaAaAAAAAAAAaaaAaAaAaaAaaAa","units":1000000000000000000},"gas":100000,
+        "max_fee":10000000000000000},"deadline_ms":1799673315776,
+        "charges":{"genesis":"d323c246022d02f64f89efde48dbf071c7456a4aef4d86fc1a3e3dc1be4b500f",
+        "each":[[{"scope":{"Vault":"d323c246022d02f64f89efde48dbf071c7456a4aef4d86fc1a3e3dc1be4b500f"},
+        "chain":31337,"token":null},1010000000000000000]]},
+        "life":[0,"dfba13ecbb7d6d9b6c77effe53b97746"],"wait_ms":2000}"#;
+    let promise: Promise = serde_json::from_str(stored).unwrap();
+    assert_eq!((promise.wait_ms, promise.approvers), (2000, None));
 }

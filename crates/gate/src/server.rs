@@ -4,13 +4,14 @@
 //! The gate takes all the requests that have come while it was busy, and they share one sync of its record.
 
 use crate::Gate;
+use crate::clock::SAVE_EVERY_MS;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_gate_api::{Answer, MAX_CALLS, MAX_LINE_BYTES, Request};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -42,8 +43,11 @@ pub fn serve(mut gate: Gate, listener: &UnixListener) -> Result<()> {
             listener.incoming().flatten().for_each(|stream| _ = attend(&stream, &calls));
         });
     }
-    while let Ok(first) = queue.recv() {
-        let (requests, callers): (_, Vec<_>) = [first].into_iter().chain(queue.try_iter()).unzip();
+    // A gate that no relay calls must still keep its count of time.
+    while let first @ (Ok(_) | Err(RecvTimeoutError::Timeout)) =
+        queue.recv_timeout(Duration::from_millis(SAVE_EVERY_MS))
+    {
+        let (requests, callers): (_, Vec<_>) = first.into_iter().chain(queue.try_iter()).unzip();
         for (caller, answer) in callers.into_iter().zip(gate.handle(requests)?) {
             _ = caller.send(answer);
         }

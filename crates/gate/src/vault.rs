@@ -6,22 +6,35 @@ use crate::{AssetKey, Record, Stop, refused, require};
 use anyhow::Result;
 use quorate_client_core::leavers::Leavers;
 use quorate_client_core::{Attested, Held, PERMIT_MS, Permit, VerifiedCertificate};
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_planted::planted;
 use quorate_policy::Policy;
+use quorate_protocol::attestation::{AttestedDecision, AttestedDecisions};
 use quorate_protocol::proof::{Certificate, Chain};
-use quorate_protocol::{Epoch, Generation, GenerationId, Id, Millis};
+use quorate_protocol::{Epoch, Generation, GenerationId, Id, Millis, Terms};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// A shard's generation, with its id.
-pub(crate) type Life = (Generation, Option<GenerationId>);
+/// How long after its deadline a promise is kept, if the gate is never shown how its decision ended.
+const PROMISE_KEPT_MS: Millis = 7 * 86_400_000;
 
 /// A node's fresh word that nothing holds the vault.
 #[derive(Clone, Copy)]
 pub(crate) struct Clear {
-    pub life: Life,
+    /// The hash of the live epoch.
+    pub epoch: Hash,
     pub permit: Permit,
+}
+
+/// What a node has read of some decisions and of their shard, under the gate's nonce.
+#[derive(Clone, Copy)]
+pub(crate) struct Sight<'a> {
+    generation: (Generation, Option<GenerationId>),
+    /// The shard's time.
+    pub now_ms: Millis,
+    decisions: &'a [AttestedDecision],
+    /// Or why the gate may neither vote nor sign on this read.
+    pub clear: &'a Result<Clear, String>,
 }
 
 pub(crate) struct Vault {
@@ -30,14 +43,17 @@ pub(crate) struct Vault {
     epochs: Vec<Arc<Epoch>>,
     leavers: Leavers,
     pub policies: BTreeMap<Hash, Arc<Policy>>,
+    /// The key whose vouchers count.
+    pub gate_key: Option<PublicKey>,
     pub promises: BTreeMap<Id, Promise>,
     /// It is not in the record, so every wait starts again with the gate.
     calm: Option<Calm>,
 }
 
-/// A stretch of time in which a stopper could act: the vault was clear, and its shard lost nothing.
+/// A stretch of time in which a stopper could act: the vault was clear in one epoch, and its shard answered.
 struct Calm {
-    life: Life,
+    /// Every freeze, revocation, policy and end of a hold makes another epoch.
+    epoch: Hash,
     /// The uptime of the last read.
     read_at_ms: Millis,
     /// How much of the stretch fresh reads have covered.
@@ -46,11 +62,50 @@ struct Calm {
     waits: BTreeMap<Id, (Millis, Millis)>,
 }
 
+impl<'a> Sight<'a> {
+    pub fn of(
+        attested: &'a Attested,
+        key: &AssetKey,
+        clear: &'a Result<Clear, String>,
+    ) -> Result<Self, &'static str> {
+        let live = attested.of(key.vault).filter(|it| it.genesis == key.genesis);
+        let live = live.ok_or("the node has not read the vault to which the asset key is bound")?;
+        let &AttestedDecisions { now_ms, ref each } = attested.decisions().ok_or(
+            "the node has attested no decision, so its shard is down or its release is older than 0.11.0",
+        )?;
+        Ok(Self {
+            generation: (live.generation, live.generation_id),
+            now_ms,
+            decisions: each,
+            clear,
+        })
+    }
+
+    /// Whether the shard is in the generation that an open names. Only then can it have lost nothing of the decision.
+    pub fn is_in_generation_of(&self, terms: &Terms) -> bool {
+        self.generation == (terms.generation, terms.generation_id)
+            || planted!("gate-acts-in-a-later-generation")
+    }
+
+    /// Whether the decision stands as the certificate says. Its receipt may be old, or by a key that has left.
+    fn shows(&self, certificate: &Certificate) -> bool {
+        self.decisions.contains(&certificate.into()) || planted!("gate-takes-an-old-certificate")
+    }
+}
+
+impl Clear {
+    /// How long ago its nonce was drawn, if that is under a second.
+    pub fn age_ms(&self, context: &Context) -> Millis {
+        PERMIT_MS - self.permit.left_ms(context.clock.now())
+    }
+}
+
 impl Vault {
     pub fn new(key: AssetKey, record: &Record) -> Result<Self> {
         let promises = record.promises(key.genesis)?.into_iter().map(|it| (it.id, it)).collect();
-        let (epochs, leavers, policies) = Default::default();
-        Ok(Self { key, epochs, leavers, policies, promises, calm: None })
+        let (gate_key, (epochs, leavers, policies)) =
+            (record.gate_key(key.genesis)?, Default::default());
+        Ok(Self { key, epochs, leavers, policies, gate_key, promises, calm: None })
     }
 
     pub fn head(&self) -> Option<&Arc<Epoch>> {
@@ -63,8 +118,13 @@ impl Vault {
         let first = page.links.first().map(|it| it.epoch().number());
         let next = self.epochs.len() as u64 + 1;
         require!(first == Some(next), "the gate needs the chain of {vault} from epoch {next}");
-        let (trust, head) = (context.roster.learned().trust, self.head().map(|it| &**it));
-        let last = page.verify_page(&trust, head, &context.verifier).map_err(refused)?;
+        let (known, giver) = (context.roster.learned(), &page.receipt.key);
+        require!(
+            !known.has_left(giver),
+            "the chain's receipt is by {giver}, which has left the fleet"
+        );
+        let head = self.head().map(|it| &**it);
+        let last = page.verify_page(&known.trust, head, &context.verifier).map_err(refused)?;
         require!(
             last.genesis() == genesis || planted!("gate-takes-any-genesis"),
             "{vault} has the genesis {}, but its asset key is bound to {genesis}",
@@ -83,14 +143,23 @@ impl Vault {
         for epoch in page.links.iter().map(|it| it.epoch()) {
             self.epochs.last().inspect(|parent| self.leavers.note(parent, epoch));
             self.epochs.push(epoch.clone());
-            if epoch.config().frozen {
-                self.calm = None;
-            }
             if let Some(hash) = epoch.config().policy.filter(|it| !self.policies.contains_key(it)) {
                 self.policies.extend(context.record.document(hash)?.map(|it| (hash, it.into())));
             }
         }
-        Ok(())
+        Ok(self.note_gate_key(&context.record)?)
+    }
+
+    /// The record keeps it, so that a gate which has just started vouches with the right key.
+    fn note_gate_key(&mut self, record: &Record) -> Result<()> {
+        let is_whole =
+            record.pin(self.key.genesis)?.is_some_and(|it| it.0 <= self.epochs.len() as u64);
+        let chain = Vec::from_iter(self.epochs.iter().map(|it| &**it));
+        let present = quorate_gate_api::gates(&chain, |it| self.policies.get(&it).cloned()).next();
+        match present.and_then(Result::ok).filter(|it| is_whole && Some(*it) != self.gate_key) {
+            Some(key) => record.set_gate_key(self.key.genesis, *self.gate_key.insert(key)),
+            None => Ok(()),
+        }
     }
 
     /// Takes a document whose hash is in its chain.
@@ -101,7 +170,7 @@ impl Vault {
         let policy = Policy::parse(text).map_err(refused)?;
         record.add_document(&policy)?;
         self.policies.insert(hash, policy.into());
-        Ok(())
+        Ok(self.note_gate_key(record)?)
     }
 
     pub fn policy_of(&self, epoch: &Epoch) -> Result<Arc<Policy>, Stop> {
@@ -116,18 +185,21 @@ impl Vault {
         self.policy_of(self.head().ok_or_else(|| refused("the gate has verified no epoch"))?)
     }
 
-    /// Verifies a certificate against the epoch that its chain has at that place.
+    /// Verifies a certificate against the epoch that its chain has at that place, and against a fresh read.
     pub fn verify(
         &self,
         certificate: Certificate,
+        sight: Sight,
         context: &Context,
     ) -> Result<VerifiedCertificate, Stop> {
         let number = certificate.epoch.number();
         let captured = self.epochs.iter().rfind(|it| it.number() == number);
         let captured =
             captured.ok_or_else(|| refused(format!("the gate has not verified epoch {number}")))?;
-        let names_voters = certificate.approvals.is_empty() || certificate.names_voters();
-        require!(names_voters, "the certificate's receipt does not say who voted");
+        require!(
+            sight.shows(&certificate),
+            "the node's read does not show it as its certificate does"
+        );
         let trust = context.roster.learned().trust;
         let claim = vec![(certificate, &*trust, &**captured)];
         VerifiedCertificate::check_each(claim, &context.verifier).remove(0).map_err(refused)
@@ -140,7 +212,7 @@ impl Vault {
     }
 
     /// Takes in a node's fresh word for the vault, and refuses unless that clears it.
-    pub fn read(&mut self, attested: &Attested, context: &Context) -> Result<Clear, Stop> {
+    pub fn read(&self, attested: &Attested, context: &Context) -> Result<Clear, Stop> {
         let AssetKey { vault, genesis, .. } = self.key;
         let live = attested
             .of(vault)
@@ -165,22 +237,30 @@ impl Vault {
         if let Some(held) = Held::of_committee(head, live.revocation)
             && !planted!("gate-ignores-a-hold")
         {
-            self.calm = None;
             return Err(refused(held));
         }
-        let life = (live.generation, live.generation_id);
-        let anew = Calm { life, read_at_ms: now.uptime_ms, covered_ms: 0, waits: BTreeMap::new() };
-        let goes_on = |it: &Calm| it.life == life || planted!("gate-waits-through-a-loss");
-        let calm = self.calm.take().filter(goes_on).unwrap_or(anew);
-        let calm = self.calm.insert(calm);
-        let gap_ms = now.uptime_ms - std::mem::replace(&mut calm.read_at_ms, now.uptime_ms);
-        calm.covered_ms +=
-            if planted!("gate-waits-blind") { gap_ms } else { gap_ms.min(PERMIT_MS) };
-        calm.waits.retain(|_, (_, deadline_ms)| !context.clock.is_past(*deadline_ms));
-        Ok(Clear { life, permit })
+        Ok(Clear { epoch: head.hash(), permit })
     }
 
-    /// How long a decision has waited in the present calm. Its wait begins with the first call.
+    /// Counts a read that the shard has answered towards the waits, and drops what is long over by its time.
+    pub fn note(&mut self, sight: Sight, context: &Context) -> Result<()> {
+        if let Ok(Clear { epoch, .. }) = *sight.clear {
+            let now_ms = context.clock.now().uptime_ms;
+            let anew = Calm { epoch, read_at_ms: now_ms, covered_ms: 0, waits: BTreeMap::new() };
+            let goes_on =
+                |it: &Calm| it.epoch == epoch || planted!("gate-waits-through-a-rotation");
+            let calm = self.calm.take().filter(goes_on).unwrap_or(anew);
+            let calm = self.calm.insert(calm);
+            let gap_ms = now_ms - std::mem::replace(&mut calm.read_at_ms, now_ms);
+            calm.covered_ms +=
+                if planted!("gate-waits-blind") { gap_ms } else { gap_ms.min(PERMIT_MS) };
+            calm.waits.retain(|_, (_, deadline_ms)| sight.now_ms < *deadline_ms);
+        }
+        self.drop_promises(&context.record, |it| sight.now_ms >= it.deadline_ms + PROMISE_KEPT_MS)
+    }
+
+    /// How long a decision has waited in the present calm. Its wait begins with the first call, whose read must
+    /// show it open, with only the gate missing.
     pub fn waited_ms(&mut self, id: Id, deadline_ms: Millis) -> Millis {
         self.calm.as_mut().map_or(0, |calm| {
             calm.covered_ms - calm.waits.entry(id).or_insert((calm.covered_ms, deadline_ms)).0

@@ -13,14 +13,13 @@ pub fn read(path: &Path) -> Result<Policy> {
     parse().with_context(|| quorate_keys::shown(&path.to_string_lossy()))
 }
 
-/// The document with this hash, if any `.toml` file in these folders is that. It fails for a folder
+/// The document with this hash, if any file in these folders is that. It fails for a folder
 /// that cannot be read.
 pub fn find(folders: &[PathBuf], hash: Hash) -> Result<Option<Policy>> {
     for folder in folders {
         for entry in fs::read_dir(folder).with_context(|| folder.display().to_string())? {
             let path = entry?.path();
-            let is_toml = path.extension().is_some_and(|it| it == "toml") && path.is_file();
-            if is_toml && text_of(&path).is_ok_and(|text| Policy::hash_of(&text) == hash) {
+            if path.is_file() && text_of(&path).is_ok_and(|text| Policy::hash_of(&text) == hash) {
                 return read(&path).map(|it| Some(it).filter(|it| it.hash() == hash));
             }
         }

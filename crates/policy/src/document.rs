@@ -188,6 +188,14 @@ impl Policy {
         }
     }
 
+    /// The member with which the rules of all its tiers end, if there is one.
+    pub fn gate_in(&self, config: &Config) -> Option<Name> {
+        let last =
+            |tier: &Tier| config.rules.iter().find(|it| it.name == tier.rule)?.lone_last_member();
+        let gate = last(self.tiers.first()?)?;
+        self.tiers.iter().all(|it| last(it) == Some(gate)).then_some(gate)
+    }
+
     /// The token and the units that `amount` stands for.
     pub(crate) fn measure(&self, amount: &Amount) -> Result<(Option<Address>, Units), String> {
         let asset = self.assets.iter().find(|it| it.symbol == amount.symbol);
@@ -301,7 +309,7 @@ impl Tier {
         let rule = config.rules.iter().find(|it| it.name == name);
         let rule =
             rule.ok_or_else(|| format!("the tier {name} is not one of the committee's rules"))?;
-        let Some(&[gate]) = rule.clauses.last().map(|it| &it.members[..]) else {
+        let Some(gate) = rule.lone_last_member() else {
             return Err(format!(
                 "the last clause of the rule {name} must be the gate alone, as in `1 of gate`"
             ));

@@ -87,6 +87,14 @@ impl DecisionView {
     }
 }
 
+impl crate::Rule {
+    /// The member that is its last clause all alone, as a vault's gate is.
+    pub fn lone_last_member(&self) -> Option<Name> {
+        let [member] = self.clauses.last()?.members[..] else { return None };
+        Some(member)
+    }
+}
+
 impl Request {
     /// Whether it carries a policy, stoppers or a rejection's reason, which a node of release 0.9.0
     /// could not read.

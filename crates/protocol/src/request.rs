@@ -93,8 +93,9 @@ pub enum Request {
     Enact(Box<Approved>),
     /// `Founding`: the generation that a founding of this name must [name](crate::Epoch::first_in).
     Founding { committee: Name },
-    /// `Attestation`: what `Committee` gives for each of these, signed together with `nonce`.
-    Attest { nonce: Nonce, committees: Vec<Name> },
+    /// `Attestation`: what `Committee` gives for each of these, signed together with `nonce`. With one committee, it
+    /// can also cover `decisions` of that, and the shard's time.
+    Attest { nonce: Nonce, committees: Vec<Name>, decisions: Vec<Id> },
     /// `Listing`: a page of `History`, with a signed list of its decisions.
     Listing { scope: Box<ListingScope>, limit: u32 },
 }

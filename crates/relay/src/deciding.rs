@@ -4,7 +4,7 @@ use crate::lane::Lane;
 use crate::offering::{Offers, offers};
 use crate::relay::{Event, Pace};
 use crate::sending::Books;
-use crate::status::BEFORE_THE_RECORD;
+use crate::status::NOT_IN_THE_RECORD;
 use anyhow::Result;
 use futures_util::future::join_all;
 use quorate_gate_api::{Fate, MAX_BATCH, Offer, Owed, Verdict};
@@ -46,6 +46,8 @@ pub(crate) struct Tracked {
     /// Its count, while it is open.
     open: Option<Tally>,
     is_owed: bool,
+    /// Whether the gate has sealed its reference while it is still listed as open.
+    is_sealed: bool,
     opener: Option<Name>,
     /// When it was first seen, or last tried.
     queued: Instant,
@@ -95,8 +97,10 @@ impl Decider {
         };
         due.truncate(MAX_BATCH);
         let (certificates, mut outcome) = self.fetch(due).await;
-        if certificates.is_empty() && self.tracked.values().any(|it| it.waits) {
-            lane.act(Vec::new(), Vec::new()).await?;
+        if certificates.is_empty()
+            && let Some((id, _)) = self.tracked.iter().find(|(_, it)| it.waits)
+        {
+            lane.courier.read_for_waits(*id).await?;
         }
         if offers.is_empty() && self.asking.is_empty() {
             offers = self.ask_for_offers(&certificates, &owed).await?;
@@ -133,7 +137,7 @@ impl Decider {
         let facts = Vec::from_iter(certificates.iter().map(|it| (it.open.body.id(), it.outcome)));
         let offer = |(id, _): &(Id, _)| offers.get(id).and_then(|it| it.as_ref().ok().copied());
         let shown = certificates.into_iter().zip(facts.iter().map(offer)).collect();
-        let verdicts = lane.act(shown, Vec::new()).await;
+        let verdicts = lane.courier.act(shown, Vec::new()).await;
         if facts.iter().any(|it| offer(it).is_some()) {
             // The gate may have signed, even if its answer was lost.
             lane.payments.notify_one();
@@ -179,6 +183,7 @@ impl Decider {
                 waits: false,
                 open: None,
                 is_owed: false,
+                is_sealed: false,
                 opener: open.get(id).map(|it| it.opener),
                 queued: now,
                 next_look: None,
@@ -193,7 +198,8 @@ impl Decider {
                 // A reason from before it was ripe has not been logged.
                 (it.next_look, it.why) = (None, None);
             }
-            it.ripe_since = it.is_ripe().then(|| it.ripe_since.unwrap_or_else(Instant::now));
+            it.ripe_since =
+                (it.is_ripe() && !it.is_sealed).then(|| it.ripe_since.unwrap_or_else(Instant::now));
         }
         Ok(())
     }
@@ -256,6 +262,7 @@ impl Decider {
         let (relay, vault) = (self.lane.relay.clone(), self.lane.account.vault);
         let tracked = self.tracked.get_mut(&id)?;
         let (waited, is_owed) = (std::mem::take(&mut tracked.waits), tracked.is_owed);
+        let is_news = !tracked.is_sealed;
         match verdict {
             Verdict::Vote(vote) => {
                 // It is shown again at once when it is no longer listed as open.
@@ -271,9 +278,6 @@ impl Decider {
                 if !waited {
                     self.log(id, "waiting", Some(why));
                 }
-                if !waited && outcome == Outcome::Approved {
-                    relay.alarm(vault, &format!("the approved decision {id} waits anew, since its shard may have lost a stop or its wait has grown. Freeze the vault if it must not be paid"));
-                }
             }
             Verdict::Held(_) if outcome == Outcome::Approved && is_owed && offer.is_none() => {
                 tracked.next_look = Some(Instant::now() + HELD);
@@ -282,7 +286,7 @@ impl Decider {
             Verdict::Held(why) => {
                 self.hold(id, offer.cloned().and_then(Result::err).unwrap_or(why), HELD)
             }
-            Verdict::Unknown => self.hold(id, BEFORE_THE_RECORD.into(), HOPELESS),
+            Verdict::Unknown => self.hold(id, NOT_IN_THE_RECORD.into(), HOPELESS),
             Verdict::Dropped if outcome == Outcome::Open => {
                 self.hold(id, "the gate is not the last clause of its rule".into(), HOPELESS);
             }
@@ -300,11 +304,19 @@ impl Decider {
                                 &format!("the approved decision {id} is never paid, since {why}"),
                             );
                         }
-                        self.log(id, "never", Some(why));
+                        if is_news {
+                            self.log(id, "never", Some(why));
+                        }
                     }
                     _ => {}
                 }
-                self.tracked.remove(&id);
+                match self.tracked.get_mut(&id).filter(|it| it.open.is_some()) {
+                    // It would otherwise be tracked anew in each round, until it expires.
+                    Some(it) => {
+                        (it.next_look, it.is_sealed) = (Some(Instant::now() + HOPELESS), true)
+                    }
+                    None => _ = self.tracked.remove(&id),
+                }
             }
         }
         None

@@ -1,16 +1,18 @@
-//! One vault's two tasks. So transactions are sent while the cluster is down, and votes are cast while the
+//! One vault's three tasks. So transactions are sent while the cluster is down, and votes are cast while the
 //! Ethereum node hangs.
 
 use crate::deciding::Decider;
 use crate::gate::ask;
 use crate::relay::{Event, Pace, Relay};
 use crate::sending::{Books, Sender};
+use crate::stops::Search;
+use crate::teaching::Courier;
 use anyhow::{Context, Result};
 use quorate_gate_api::{Account, Bid, Payment, Request, TransactionHash, Verdict};
 use quorate_policy::Address;
 use quorate_protocol::Reference;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -29,16 +31,33 @@ pub(crate) struct Lane {
     pub decisions: Notify,
     /// Wakes the task that sends payments.
     pub payments: Notify,
-    /// Whether the last attestation did not count, so that another node should give the next.
-    pub wants_another_node: AtomicBool,
-    /// The last version of the roster whose history was fetched for the gate.
-    pub roster_version: AtomicU64,
+    /// Wakes the task that keeps the gate up to date.
+    pub epochs: Notify,
+    pub courier: Courier,
 }
 
 impl Lane {
     pub fn new(relay: Arc<Relay>, account: Account, chain: u64) -> Self {
-        let (decisions, payments, wants_another_node, roster_version) = Default::default();
-        Self { relay, account, chain, decisions, payments, wants_another_node, roster_version }
+        let ((decisions, payments, epochs), courier) =
+            (Default::default(), Courier::new(relay.clone(), account.vault));
+        Self { relay, account, chain, decisions, payments, epochs, courier }
+    }
+
+    /// The gate outlasts a rollback of the fleet only with what it had learned before, so it learns while idle too.
+    pub async fn teach(self: Arc<Self>) {
+        let (vault, mut search, mut trouble) = (self.account.vault, Search::default(), None);
+        loop {
+            let (taught, searched) = (self.courier.catch_up().await, search.round(&self).await);
+            let done =
+                taught.and(searched).with_context(|| format!("the gate is behind in {vault}"));
+            self.relay.tell_change(
+                &mut trouble,
+                done.as_ref().err(),
+                &format!("the gate has caught up with {vault}"),
+            );
+            self.post_lessons(done.is_ok());
+            _ = timeout(if done.is_ok() { IDLE } else { 4 * BUSY }, self.epochs.notified()).await;
+        }
     }
 
     pub async fn decide(self: Arc<Self>) {
@@ -90,7 +109,7 @@ impl Books for Lane {
     }
 
     async fn raise(&self, bids: Vec<(Reference, Bid)>) -> Result<Vec<Verdict>> {
-        self.act(Vec::new(), bids).await
+        self.courier.act(Vec::new(), bids).await
     }
 
     fn tell(

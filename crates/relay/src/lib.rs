@@ -6,11 +6,11 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `relay`, `lane` | Two tasks for each vault, of which the gate's inbox wakes the first |
+//! | `relay`, `lane` | Three tasks for each vault, of which the gate's inbox wakes the first |
 //! | `deciding` | The first shows the gate each decision, and casts its votes |
-//! | `teaching` | Gives the gate links, policies, the roster and fresh reads |
 //! | `offering` | Which approvals can be mined now |
 //! | `sending`, `settling` | The second sends transactions, asks for higher fees, and tells of those that are final |
+//! | `teaching`, `stops` | The third gives the gate links, policies, the roster and stops as soon as the fleet has them |
 //! | `judging` | What the chain says of a payment |
 //! | [`status`] | Whether a reference was paid, for backends and auditors |
 //! | `gate`, [`ethereum`], `node` | The two connections |
@@ -34,6 +34,7 @@ mod relay;
 mod sending;
 mod settling;
 pub mod status;
+mod stops;
 mod teaching;
 
 pub use gate::GateSocket;

@@ -27,6 +27,8 @@ pub(crate) struct Counts {
 pub(crate) struct Board {
     cannot_decide: bool,
     cannot_send: bool,
+    /// Whether the gate had every epoch, the live policy and every stop.
+    is_taught: bool,
     /// Why each reference that is tracked has not been signed.
     pub reasons: BTreeMap<Reference, String>,
     /// For each decision that only the gate holds up, since when.
@@ -46,6 +48,11 @@ impl Lane {
         board.held_since = tracked.filter_map(|it| it.ripe_since).collect();
     }
 
+    pub(crate) fn post_lessons(&self, is_taught: bool) {
+        self.relay.boards.lock().expect(POISON).entry(self.account.vault).or_default().is_taught =
+            is_taught;
+    }
+
     pub(crate) fn post_payments(&self, sender: &Sender, has_failed: bool) {
         let mut boards = self.relay.boards.lock().expect(POISON);
         let board = boards.entry(self.account.vault).or_default();
@@ -62,13 +69,12 @@ impl Monitored for Relay {
         } else if !self.counts.follows_inbox.load(Relaxed) {
             Some("the cluster does not answer")
         } else {
-            let has_failed = self
-                .boards
-                .lock()
-                .expect(POISON)
-                .values()
-                .any(|it| it.cannot_decide || it.cannot_send);
-            has_failed.then_some("a vault cannot be served, and the log says why")
+            let boards = self.boards.lock().expect(POISON);
+            let has_failed = boards.values().any(|it| it.cannot_decide || it.cannot_send);
+            let is_behind = boards.values().any(|it| !it.is_taught);
+            has_failed
+                .then_some("a vault cannot be served, and the log says why")
+                .or(is_behind.then_some("the gate has not caught up with a vault"))
         }
     }
 

@@ -154,6 +154,8 @@ impl Relay {
             let lane = Arc::new(Lane::new(self.clone(), account, chain));
             lanes.insert(account.vault, lane.clone());
             tasks.spawn(lane.clone().decide());
+            lane.post_lessons(false);
+            tasks.spawn(lane.clone().teach());
             tasks.spawn(lane.send());
         }
         let (relay, mut inbox) = (self.clone(), self.client.follow_inbox(&overview.keys));
@@ -174,7 +176,10 @@ impl Relay {
                 for notice in notices {
                     let vault = match notice {
                         Notice::Decision(it) => it.open.body.committee,
-                        Notice::Epoch(it) => it.committee(),
+                        Notice::Epoch(it) => {
+                            lanes.get(&it.committee()).inspect(|it| it.epochs.notify_one());
+                            it.committee()
+                        }
                         _ => continue,
                     };
                     lanes.get(&vault).inspect(|it| it.decisions.notify_one());

@@ -5,23 +5,26 @@
 
 use crate::gate::ask;
 use crate::relay::{POISON, Relay};
-use anyhow::{Context, Result, bail, ensure};
+use crate::teaching::Courier;
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::extract::{Path, State as Shared};
 use axum::http::{StatusCode, Uri, header::CONTENT_TYPE};
 use axum::response::IntoResponse;
 use axum::{Router, routing::get};
+use quorate_crypto::Hash;
 use quorate_gate_api::{Fate, Request, Verdict, Voucher};
+use quorate_policy::Policy;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Epoch, Failure, Name, Reference};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(30);
-pub(crate) const BEFORE_THE_RECORD: &str = "it opened before the gate's record replaced a lost one";
+pub(crate) const NOT_IN_THE_RECORD: &str =
+    "a record that the gate has lost, or an earlier gate, may have served it";
 
 /// What has become of a reference.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,20 +71,19 @@ pub enum State {
 }
 
 impl Status {
-    /// Fails unless its voucher is by a gate of the vault, and fits its state. `chain` is the vault's, verified.
-    pub fn verify<'a>(&self, chain: impl IntoIterator<Item = &'a Epoch>) -> Result<()> {
+    /// Fails unless its vouchers are by the vault's gate, and fit its state. The arguments are as for [`Voucher::check`].
+    pub fn verify(
+        &self,
+        chain: &[&Epoch],
+        document: impl Fn(Hash) -> Option<Arc<Policy>>,
+    ) -> Result<()> {
         let needs_voucher = !matches!(self.state, State::Unsigned | State::Unknown);
         ensure!(
             self.voucher.is_some() || !needs_voucher,
             "the relay's answer lacks the gate's voucher"
         );
-        let chain = Vec::from_iter(chain);
         for voucher in self.voucher.iter().chain(&self.candidates) {
-            ensure!(
-                voucher.is_valid(chain.iter().copied()),
-                "the relay's voucher is not signed by a gate of {}",
-                self.committee
-            );
+            voucher.check(chain, &document)?;
             let fits = voucher.reference == self.reference
                 && self.state != State::Unsigned
                 && voucher.transaction.is_none() == (self.state == State::Never);
@@ -152,18 +154,9 @@ impl RelayClient {
 
     /// The relay's answer, which the caller should [verify](Status::verify).
     pub async fn status(&self, vault: Name, reference: &Reference) -> Result<Status> {
-        let mut url = self.url.clone();
-        url.path_segments_mut()
-            .expect("an HTTP URL has a path")
-            .pop_if_empty()
-            .extend(["payments", vault.as_str()]);
+        let mut url = self.url_of(["payments", vault.as_str()]);
         url.query_pairs_mut().append_pair("reference", reference.as_str());
-        let response = self.http.get(url).send().await.context("the relay does not answer")?;
-        let (code, body) = (response.status(), response.bytes().await?);
-        if !code.is_success() {
-            let error = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
-            bail!("the relay answers {code}: {}", error["message"]);
-        }
+        let body = self.get(url).await?;
         let status: Status =
             serde_json::from_slice(&body).context("the relay's answer is malformed")?;
         ensure!(
@@ -172,10 +165,61 @@ impl RelayClient {
         );
         Ok(status)
     }
+
+    /// The policy with this hash, as the gate has it.
+    pub async fn policy(&self, hash: Hash) -> Result<Policy> {
+        let text: String =
+            serde_json::from_slice(&self.get(self.url_of(["policies", &hash.to_string()])).await?)
+                .context("the relay's answer is malformed")?;
+        ensure!(Policy::hash_of(&text) == hash, "the relay gives another policy than {hash}");
+        Ok(Policy::parse(&text)?)
+    }
+
+    fn url_of(&self, path: [&str; 2]) -> reqwest::Url {
+        let mut url = self.url.clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path);
+        url
+    }
+
+    async fn get(&self, url: reqwest::Url) -> Result<Vec<u8>> {
+        let response = self.http.get(url).send().await.context("the relay does not answer")?;
+        let (code, body) = (response.status(), response.bytes().await?);
+        if !code.is_success() {
+            let error = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
+            bail!("the relay answers {code}: {}", error["message"]);
+        }
+        Ok(body.into())
+    }
 }
 
 pub(crate) fn routes(relay: Arc<Relay>) -> Router {
-    Router::new().route("/payments/{vault}", get(answer)).with_state(relay)
+    Router::new()
+        .route("/payments/{vault}", get(answer))
+        .route("/policies/{hash}", get(document))
+        .with_state(relay)
+}
+
+fn error(code: StatusCode, why: anyhow::Error) -> (StatusCode, serde_json::Value) {
+    (code, json!({"message": format!("{why:#}")}))
+}
+
+async fn document(
+    Shared(relay): Shared<Arc<Relay>>,
+    Path(hash): Path<String>,
+) -> impl IntoResponse {
+    let find = async |hash| anyhow::Ok(ask!(relay.gate, Request::Document(hash), Document));
+    let (code, body) = match hash.parse() {
+        Err(_) => error(StatusCode::BAD_REQUEST, anyhow!("a policy's hash is 64 hex digits")),
+        Ok(hash) => match find(hash).await {
+            Ok(Some(text)) => (StatusCode::OK, json!(text)),
+            Ok(None) => error(
+                StatusCode::NOT_FOUND,
+                anyhow!("the gate has not been given the policy {hash}"),
+            ),
+            Err(why) => error(StatusCode::SERVICE_UNAVAILABLE, why),
+        },
+    };
+    (code, [(CONTENT_TYPE, "application/json")], format!("{body}\n"))
 }
 
 async fn answer(
@@ -183,7 +227,6 @@ async fn answer(
     Path(vault): Path<String>,
     uri: Uri,
 ) -> impl IntoResponse {
-    let error = |code, why: anyhow::Error| (code, json!({"message": format!("{why:#}")}));
     let (code, body) = match question(&vault, &uri) {
         Err(why) => error(StatusCode::BAD_REQUEST, why),
         Ok((vault, reference)) => match relay.status(vault, reference).await {
@@ -205,7 +248,7 @@ fn question(vault: &str, uri: &Uri) -> Result<(Name, Reference)> {
 
 impl Relay {
     /// What has become of a reference.
-    pub async fn status(&self, vault: Name, reference: Reference) -> Result<Status> {
+    pub async fn status(self: &Arc<Self>, vault: Name, reference: Reference) -> Result<Status> {
         let mut fate =
             ask!(self.gate, Request::Find { vault, reference: reference.clone() }, Found);
         let mut status = Status {
@@ -251,7 +294,7 @@ impl Relay {
 
     /// Notes why the gate has sealed nothing for a reference. Its decision may have ended while no relay was
     /// running, so the gate is shown that now, and may then seal it.
-    async fn look_up(&self, status: &mut Status) -> Result<Option<Box<Fate>>> {
+    async fn look_up(self: &Arc<Self>, status: &mut Status) -> Result<Option<Box<Fate>>> {
         let (vault, reference) = (status.committee, &status.reference);
         let known = self
             .boards
@@ -259,9 +302,15 @@ impl Relay {
             .expect(POISON)
             .get(&vault)
             .and_then(|it| it.reasons.get(reference).cloned());
+        let courier = Courier::new(self.clone(), vault);
+        let standing = courier.standing().await?;
         let view = match self.client.referenced(vault, reference.clone()).await {
             Err(Failure::Refused(why)) => {
-                status.why = Some(why.to_string());
+                // The fleet may have lost the decision, and the gate its payment.
+                let is_doubted = standing.birth.replaces;
+                status.state = if is_doubted { State::Unknown } else { State::Unsigned };
+                let doubt = "the gate's record has replaced a lost one, and the fleet has no such decision: ";
+                status.why = Some(format!("{}{why}", if is_doubted { doubt } else { "" }));
                 return Ok(None);
             }
             answer => answer?,
@@ -271,15 +320,19 @@ impl Relay {
             Outcome::Open | Outcome::Approved if is_tracked => known,
             _ => Some(format!("its decision is {outcome}")),
         };
-        if outcome != Outcome::Open {
-            let certificate = Box::new(self.client.certificate(vault, view.id).await?);
-            let standing = self.standing(vault, self.counts.chain.load(Relaxed)).await?;
-            self.teach_links(vault, standing.epoch, certificate.epoch.number()).await?;
-            match ask!(self.gate, Request::Ended { vault, certificate }, Verdicts).pop() {
+        let is_owed = standing.owed.iter().any(|it| it.id == view.id);
+        if outcome != Outcome::Open
+            || view.id.generation() != self.client.committee(vault).await?.generation
+        {
+            let certificate = self.client.certificate(vault, view.id).await?;
+            match courier.act(vec![(certificate, None)], Vec::new()).await?.pop() {
                 Some(Verdict::Sealed(fate)) => return Ok(Some(fate)),
+                Some(Verdict::Held(held)) if standing.birth.replaces && !is_owed => {
+                    bail!("the gate cannot tell for now: {held}")
+                }
                 Some(Verdict::Held(held)) if !is_tracked => why = Some(held),
                 Some(Verdict::Unknown) => {
-                    (status.state, why) = (State::Unknown, Some(BEFORE_THE_RECORD.into()))
+                    (status.state, why) = (State::Unknown, Some(NOT_IN_THE_RECORD.into()))
                 }
                 _ => {}
             }

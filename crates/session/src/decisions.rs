@@ -29,7 +29,7 @@ pub struct NewDecision {
     pub no_reference: bool,
     /// The rule that judges it, if the committee has rules.
     pub rule: Option<Name>,
-    /// How long it stays open. The default is a day, or as long as the epoch allows.
+    /// How long it stays open. The default is a day and its tier's wait, or as long as the epoch allows.
     pub life_ms: Option<Millis>,
 }
 
@@ -143,7 +143,11 @@ impl Session {
             }
             view.epoch.rule_number(rule.as_ref()).map_err(failure).context(committee)?;
         }
-        let terms = self.terms(&view, life_ms, USUAL_LIFE_MS, signing).await?;
+        // People get their day however long the gate waits after them.
+        let policy = view.epoch.config().policy.and_then(|it| self.policy(it).ok()?);
+        let tier = policy.iter().flat_map(|it| it.tiers()).find(|it| Some(it.rule) == rule);
+        let usual_ms = USUAL_LIFE_MS + tier.map_or(0, |it| it.wait_ms);
+        let terms = self.terms(&view, life_ms, usual_ms, signing).await?;
         Ok(Signable::new(view.epoch, Act::Open { terms, payload, reference, rule }))
     }
 

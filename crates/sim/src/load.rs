@@ -306,6 +306,7 @@ impl Load {
                 Request::Attest {
                     nonce,
                     committees: [&committee].into_iter().chain(others).take(8).copied().collect(),
+                    decisions: Vec::new(),
                 }
             }
             _ => Request::Committee { committee },

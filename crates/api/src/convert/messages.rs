@@ -3,7 +3,9 @@
 use super::{Malformed, Wire};
 use crate::pb;
 use quorate_crypto::Hash;
-use quorate_protocol::attestation::{Attestation, AttestedCommittee};
+use quorate_protocol::attestation::{
+    Attestation, AttestedCommittee, AttestedDecision, AttestedDecisions,
+};
 use quorate_protocol::dating::{DateOffset, Dating};
 use quorate_protocol::fleet::{
     Charter, Node, Order, Regions, RosterHistory, RosterReceipt, RoundTrip, ShelfTerms,
@@ -171,7 +173,9 @@ structs! {
     JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing }
     Opened { epoch_hash, tally, id }
     CommitteeView { epoch, generation, generation_id, revocation }
-    Attestation { fleet, nonce, roster_version, committees, receipt }
+    Attestation { fleet, nonce, roster_version, committees, receipt, decisions }
+    AttestedDecisions { now_ms, each }
+    AttestedDecision { id, epoch_hash, opened_ms, outcome, approvals, rejections, withdrawal }
     AttestedCommittee { committee, genesis, epoch, hash, generation, generation_id, hold }
     ListingScope { committee, from_ms, until_ms, after }
     Listing { scope, next, now_ms, gaps, decisions, receipt }
@@ -270,7 +274,7 @@ oneofs! {
         Events { topic, after, wait_ms }
         Locate { topic, bookmark }
         Committees { key, after, limit }
-        Attest { nonce, committees }
+        Attest { nonce, committees, decisions }
         Listing { scope, limit }
         Network {}
         Fleet {}

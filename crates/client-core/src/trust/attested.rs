@@ -12,7 +12,7 @@ use crate::error::require;
 use crate::{Committee, Error, Learned, Live, Moment, Permit, Permits, Reader, Service};
 use quorate_crypto::{BulkVerifier, Claim};
 use quorate_planted::planted;
-use quorate_protocol::attestation::{Attestation, AttestedCommittee};
+use quorate_protocol::attestation::{Attestation, AttestedCommittee, AttestedDecisions};
 use quorate_protocol::proof::ProofError;
 use quorate_protocol::{Failure, Name, Nonce, Refusal, Unknown};
 
@@ -30,6 +30,7 @@ pub struct Challenge {
 #[derive(Debug, Clone)]
 pub struct Attested {
     committees: Vec<AttestedCommittee>,
+    decisions: Option<AttestedDecisions>,
     permit: Permit,
 }
 
@@ -61,7 +62,11 @@ impl Challenge {
         if !verifier.verify(&[Claim { key, message: &attestation.message(), signature }])[0] {
             return Err(ProofError::BadSignature(*key).into());
         }
-        Ok(Attested { committees: attestation.committees, permit: self.permit })
+        Ok(Attested {
+            committees: attestation.committees,
+            decisions: attestation.decisions,
+            permit: self.permit,
+        })
     }
 }
 
@@ -75,6 +80,11 @@ impl Attested {
         } = *found;
         let revocation = found.revocation();
         Some(Live { committee, epoch, hash, genesis, generation, generation_id, revocation })
+    }
+
+    /// Nothing unless the request named decisions, and their shard answered.
+    pub fn decisions(&self) -> Option<&AttestedDecisions> {
+        self.decisions.as_ref()
     }
 
     /// Check it just before the act. It began when the nonce was drawn.

@@ -4,7 +4,7 @@ use crate::lock;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_planted::planted;
 use quorate_protocol::NodeId;
-use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::fleet::{RosterHistory, RosterReceipt};
 use quorate_protocol::proof::{ProofError, Trust};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -125,6 +125,37 @@ impl Roster {
         learned.departed = learned.fleet.departed(&learned.trust.distrusted, Some(&history)).into();
         learned.history = Some(Arc::new(history));
         Ok(())
+    }
+
+    /// As [`Self::learn`], but only as far as nodes that have not left have receipted it. The history of a fleet
+    /// that was lost verifies too, and would retire the nodes that were restored in its place.
+    pub fn learn_from_present(&self, history: RosterHistory) -> Result<(), ProofError> {
+        let known = self.learned();
+        known.trust.extended(&history)?;
+        let mut taken: Option<RosterHistory> = None;
+        loop {
+            let gone = known.fleet.departed(&known.trust.distrusted, taken.as_ref());
+            let listed =
+                known.history.as_deref().into_iter().chain(&taken).flat_map(|it| it.nodes());
+            let mut present = BTreeSet::from_iter(
+                listed.map(|it| it.key).chain(known.fleet.nodes.iter().map(|it| it.1)),
+            );
+            present.retain(|it| {
+                !gone.contains(it) && !known.has_left(it) && !known.trust.distrusted.contains(it)
+            });
+            let counts = |it: &&RosterReceipt| {
+                present.contains(&it.receipt.key) || planted!("gate-takes-a-lost-fleets-roster")
+            };
+            let version = history.receipts.iter().filter(counts).map(|it| it.version).max();
+            let Some(version) =
+                version.filter(|it| Some(*it) > taken.as_ref().map(RosterHistory::version))
+            else {
+                return taken.map_or(Ok(()), |it| self.learn(it));
+            };
+            let next = taken.insert(history.clone());
+            next.orders.truncate(version as usize);
+            next.receipts.retain(|it| it.version <= version);
+        }
     }
 
     /// Learns one node's history. `page` reads what follows so many links and orders.

@@ -23,6 +23,9 @@ use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::{path::PathBuf, sync::Arc};
 
+/// Finds a policy by its hash, for an export that lacks it.
+pub type Documents<'a> = &'a dyn Fn(Hash) -> Result<Option<Arc<quorate_policy::Policy>>>;
+
 /// What some files prove.
 pub struct Verified {
     /// Each committee of which they hold a chain.
@@ -96,6 +99,7 @@ impl Verified {
     /// The caller must then [ask the nodes](Self::ask_nodes), and check [`not_approved`](Self::not_approved) and [`held`](Self::held).
     pub fn read(
         pins: &Pins,
+        documents: Documents,
         cluster: &ClusterFile,
         paths: &[PathBuf],
         is_for_paying: bool,
@@ -103,7 +107,7 @@ impl Verified {
     ) -> Result<Self> {
         let Verifier {
             mut committees, seen, latest, unproven, not_approved, holds, givers, ..
-        } = Verifier::of(pins, cluster, paths, is_for_paying, progress)?;
+        } = Verifier::of(pins, documents, cluster, paths, is_for_paying, progress)?;
         if is_for_paying && seen.is_empty() {
             return Err(usage("--approved needs a certificate, and these files hold none"));
         }

@@ -5,10 +5,13 @@ use super::{Findings, holds::Holds, usage};
 use crate::{Coverage, Entry, Payments, Voucher};
 use anyhow::{Context, Result, bail};
 use quorate_client::ClusterFile;
+use quorate_client::Policies;
 use quorate_client::completeness::Section;
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_files::{json::parse_json, open_text};
+use quorate_gate_api::VoucherError;
 use quorate_pins::{Distrust, Pins, contradiction, epoch_in, proof_error, unverified};
+use quorate_policy::Policy;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::listing::Listing;
 use quorate_protocol::proof::{Certificate, Chain, Trust};
@@ -48,6 +51,8 @@ struct Contents {
 
 pub struct Verifier<'a> {
     pins: &'a Pins,
+    documents: super::Documents<'a>,
+    policies: Policies,
     trust: Trust,
     /// Keys on whose receipt nothing is to be paid.
     departed: BTreeSet<PublicKey>,
@@ -66,6 +71,7 @@ pub struct Verifier<'a> {
 impl<'a> Verifier<'a> {
     pub fn of(
         pins: &'a Pins,
+        documents: super::Documents<'a>,
         cluster: &ClusterFile,
         paths: &[PathBuf],
         is_for_paying: bool,
@@ -73,6 +79,8 @@ impl<'a> Verifier<'a> {
     ) -> Result<Self> {
         let mut verifier = Verifier {
             pins,
+            documents,
+            policies: Policies::default(),
             trust: pins.offline_trust(cluster),
             departed: if is_for_paying { pins.departed_keys(cluster) } else { BTreeSet::new() },
             givers: BTreeSet::new(),
@@ -139,6 +147,9 @@ impl<'a> Verifier<'a> {
                 }
                 Some(Entry::Voucher(it)) => {
                     self.take_voucher(&it).with_context(|| format!("entry {}", read + 1))?
+                }
+                Some(Entry::Policy(text)) => {
+                    _ = self.policies.add(Policy::parse(&text).map_err(unverified)?)
                 }
                 Some(Entry::Proposal(_)) | None => {}
             }
@@ -239,14 +250,19 @@ impl<'a> Verifier<'a> {
     }
 
     fn take_voucher(&mut self, voucher: &Voucher) -> Result<()> {
-        let is_own = |it: &&mut Findings| {
-            voucher.is_by_a_gate(it.chain.links.iter().map(|link| &**link.epoch()))
-        };
-        let found =
-            self.committees.values_mut().filter(|it| it.genesis == voucher.genesis).find(is_own);
-        let findings = found.ok_or_else(|| {
-            unverified("the voucher is not signed by a gate of a vault in these files")
-        })?;
+        let stranger =
+            || unverified("the voucher is not signed by a gate of a vault in these files");
+        let findings = self
+            .committees
+            .values_mut()
+            .find(|it| it.genesis == voucher.genesis)
+            .ok_or_else(stranger)?;
+        let chain = Vec::from_iter(findings.chain.links.iter().map(|it| &**it.epoch()));
+        while let Err(why) = voucher.check_for_audit(&chain, |it| self.policies.get(it).cloned()) {
+            let VoucherError::Lacks(hash) = why else { return Err(stranger()) };
+            let lack = || unverified(format!("{why}; pass --policies FOLDER"));
+            self.policies.add((self.documents)(hash)?.ok_or_else(lack)?);
+        }
         // A thief may have made it, so its approval counts as having none.
         if findings.last().has_revoked(&voucher.gate.key) || findings.payments.add(voucher) {
             return Ok(());

@@ -189,6 +189,12 @@ impl Chain {
         (0..depth).for_each(|_| self.mine());
     }
 
+    /// Mines a block in which every account is sent so much of the coin.
+    pub fn deposit(&mut self, wei: u128) {
+        self.mine();
+        self.blocks.last_mut().unwrap().accounts.values_mut().for_each(|it| it.funds[0] += wei);
+    }
+
     pub fn drop_pool(&mut self) {
         self.pool.clear();
     }

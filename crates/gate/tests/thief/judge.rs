@@ -7,7 +7,7 @@ use k256::ecdsa::{RecoveryId, Signature, VerifyingKey};
 use quorate_crypto::PublicKey;
 use quorate_gate_api::{Fate, Payment, Transaction};
 use quorate_policy::Address;
-use quorate_protocol::reply::CommitteeView;
+use quorate_protocol::reply::{CommitteeView, Outcome};
 use quorate_protocol::{Choice, Epoch, Id, Millis, Open, Reference};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,14 +22,12 @@ pub struct Decision {
     pub to: Address,
     /// In thousandths.
     pub amount: u128,
-    /// The people whose approvals the service has counted.
-    pub approvers: BTreeSet<PublicKey>,
-    /// When only the gate was first missing.
-    pub ripe_ms: Option<Millis>,
-    /// Whether a stop of it was acknowledged, and no rollback of the fleet has come since.
+    /// When the open was sent.
+    pub sent_ms: Millis,
+    /// The people whose approvals the service has counted, and when each first sent one.
+    pub approvers: BTreeMap<PublicKey, Millis>,
+    /// Whether a stop of it was acknowledged, which no rollback undoes.
     pub is_stopped: bool,
-    /// Whether the gate has been shown a stop of it, which no rollback undoes.
-    pub is_known_stopped: bool,
 }
 
 /// How a vault truly stood when a node attested it.
@@ -40,6 +38,8 @@ pub struct Read {
     pub chain: Vec<Arc<Epoch>>,
     /// When the gate drew its nonce.
     pub drawn_ms: Millis,
+    /// How the decisions that it covers stood just before.
+    pub outcomes: BTreeMap<Id, Outcome>,
 }
 
 impl Read {
@@ -58,6 +58,8 @@ pub struct Judge {
     pub nonces: BTreeMap<(usize, u64), Id>,
     /// The decisions that the gate has approved.
     pub promised: BTreeSet<Id>,
+    /// The references whose stops the present record has been shown.
+    pub stopped: BTreeSet<(usize, Reference)>,
     rejected: BTreeSet<Id>,
     /// The reads that the gate was given, and when.
     reads: [Vec<(Millis, Read)>; 2],
@@ -93,6 +95,11 @@ impl Judge {
     /// `reserved` is the gate's other promises whose deadlines have not passed.
     pub fn vote(&mut self, id: Id, choice: Choice, read: &Read, reserved: &[Id], now_ms: Millis) {
         if choice == Choice::Approve {
+            assert_eq!(
+                read.outcomes.get(&id),
+                Some(&Outcome::Open),
+                "it votes on an old certificate"
+            );
             self.check_allowed(id, read, reserved, now_ms);
             self.promised.insert(id);
         } else {
@@ -135,7 +142,9 @@ impl Judge {
                 "two payments share a nonce"
             );
             assert!(self.promised.contains(&id), "it pays what it never approved");
-            assert!(!it.is_stopped && !it.is_known_stopped, "it pays what was stopped");
+            assert!(!it.is_stopped, "it pays what was stopped");
+            assert!(!self.stopped.contains(&(vault, reference.clone())), "it forgets a stop");
+            assert_eq!(read.outcomes.get(&id), Some(&Outcome::Approved), "it pays no approval");
             self.check_allowed(id, read, &[], now_ms);
             self.cases.insert(if it.token.is_some() { "paid a token" } else { "paid the coin" });
             self.cases.extend(it.is_large().then_some("paid after a wait"));
@@ -148,7 +157,8 @@ impl Judge {
                 self.check_fresh(vault, read, now_ms);
                 let fee_wei = self.check_bytes(payment, transaction, key);
                 self.check_fee(payment.id, fee_wei, read, now_ms);
-                assert!(transaction.voucher.is_valid(read.chain.iter().map(|it| &**it)));
+                let chain = Vec::from_iter(read.chain.iter().map(|it| &**it));
+                transaction.voucher.check(&chain, |_| None).unwrap();
             }
         }
         for [old, new] in payment.transactions.array_windows() {
@@ -175,12 +185,16 @@ impl Judge {
         let (it, live) = (&self.decisions[&id], &read.view.epoch);
         self.check_fresh(it.vault, read, now_ms);
         assert!(now_ms < it.open.terms.deadline_ms, "it acts after the deadline");
-        let ripe_ms = it.ripe_ms.expect("it approves before the others");
-        let sound = it.approvers.iter().filter(|key| !live.has_revoked(key)).count();
-        assert!(
-            !live.has_revoked(&it.open.opener) && (!it.is_large() || sound >= 2),
-            "it rests on a revoked key"
+        assert_eq!(
+            read.view.generation_id, it.open.terms.generation_id,
+            "it acts in a later generation"
         );
+        let sound = it.approvers.iter().filter(|(key, _)| !live.has_revoked(key));
+        let mut times = Vec::from_iter(sound.map(|(_, at_ms)| *at_ms));
+        times.sort();
+        let ripe_ms = if it.is_large() { times.get(1) } else { Some(&it.sent_ms) };
+        let ripe_ms = *ripe_ms.expect("it lacks approvals by keys that are not revoked");
+        assert!(!live.has_revoked(&it.open.opener), "its opener is revoked");
         // Which policy was live at each promise is not kept, so each counts with the lower fee.
         let least_fee = RULEBOOKS.iter().map(|it| it.max_fee).min().unwrap();
         let reserved = Vec::from_iter(
@@ -191,7 +205,7 @@ impl Judge {
         for book in [rulebook(&it.captured), rulebook(live)] {
             assert!(it.fits(book), "it is outside a policy");
             self.check_windows(book, it.spending(live), &reserved, now_ms);
-            let waited_ms = self.covered_ms(it.vault, ripe_ms, &read.view);
+            let waited_ms = self.covered_ms(id, ripe_ms);
             assert!(
                 !it.is_large() || waited_ms >= book.wait_ms,
                 "stoppers had only {waited_ms} ms"
@@ -225,13 +239,19 @@ impl Judge {
         }
     }
 
-    /// How long since `from_ms` clear reads of this generation have covered, at a second each.
-    fn covered_ms(&self, vault: usize, from_ms: Millis, view: &CommitteeView) -> Millis {
-        let counts = |(at_ms, read): &&(Millis, Read)| {
-            *at_ms >= from_ms && read.is_clear() && read.view.generation_id == view.generation_id
+    /// The longest that clear reads of one epoch have covered, at a second each, from `from_ms` until a read that
+    /// showed the decision open.
+    fn covered_ms(&self, id: Id, from_ms: Millis) -> Millis {
+        let reads = &self.reads[self.decisions[&id].vault];
+        let until = |(until_ms, last): &(Millis, Read)| {
+            let counts = |(at_ms, read): &&(Millis, Read)| {
+                (from_ms..=*until_ms).contains(at_ms) && read.is_clear() && read.view == last.view
+            };
+            let times = Vec::from_iter(reads.iter().filter(counts).map(|it| it.0));
+            times.windows(2).map(|pair| (pair[1] - pair[0]).min(1000)).sum()
         };
-        let times = Vec::from_iter(self.reads[vault].iter().filter(counts).map(|it| it.0));
-        times.windows(2).map(|pair| (pair[1] - pair[0]).min(1000)).sum()
+        let open = reads.iter().filter(|(_, it)| it.outcomes.get(&id) == Some(&Outcome::Open));
+        open.map(until).max().unwrap_or(0)
     }
 
     /// Returns the most that its fee can be, in wei.

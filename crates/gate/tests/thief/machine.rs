@@ -61,8 +61,8 @@ impl Token for FakeToken {
 
 pub struct Machine {
     pub token: FakeToken,
-    /// How far the thief has put its time of day ahead. It is right again whenever the gate starts.
-    pub clock_ahead_ms: Millis,
+    /// How far its time of day is ahead, or behind.
+    pub clock_error_ms: i64,
     gate: Option<Gate>,
     clock: Rc<Cell<Moment>>,
     folder: tempfile::TempDir,
@@ -89,7 +89,7 @@ impl Machine {
         let token =
             FakeToken(Device { keys: keys.into(), ..Rc::into_inner(unused.0).unwrap() }.into());
         let clock = Rc::new(Cell::new(Moment { uptime_ms: 0, wall_ms: 0 }));
-        let mut machine = Self { token, clock_ahead_ms: 0, gate: None, clock, folder };
+        let mut machine = Self { token, clock_error_ms: 0, gate: None, clock, folder };
         machine.restart(fleet);
         machine
     }
@@ -109,6 +109,12 @@ impl Machine {
                 None
             }
         }
+    }
+
+    /// What the gate's server does every few seconds while nobody calls.
+    pub fn idle(&mut self, fleet: &Fleet) {
+        self.set_clock(fleet);
+        self.gate.as_mut().unwrap().handle(Vec::new()).unwrap();
     }
 
     pub fn restart(&mut self, fleet: &Fleet) {
@@ -140,7 +146,7 @@ impl Machine {
         self.stop();
         fs::remove_file(self.path("record")).unwrap();
         assert!(Record::create(&self.path("record"), &self.token, fleet.now(), false).is_err());
-        Record::create(&self.path("record"), &self.token, fleet.now(), true).unwrap();
+        Record::create(&self.path("record"), &self.token, self.time_of_day(fleet), true).unwrap();
         self.restart(fleet);
     }
 
@@ -154,7 +160,7 @@ impl Machine {
     }
 
     fn stop(&mut self) {
-        (self.gate, self.clock_ahead_ms) = (None, 0);
+        self.gate = None;
         self.token.0.steps_left.set(None);
     }
 
@@ -173,11 +179,13 @@ impl Machine {
         Ok(())
     }
 
+    pub fn time_of_day(&self, fleet: &Fleet) -> Millis {
+        fleet.now().saturating_add_signed(self.clock_error_ms)
+    }
+
     fn set_clock(&self, fleet: &Fleet) {
-        self.clock.set(Moment {
-            uptime_ms: fleet.script.world.now(),
-            wall_ms: fleet.now() + self.clock_ahead_ms,
-        });
+        self.clock
+            .set(Moment { uptime_ms: fleet.script.world.now(), wall_ms: self.time_of_day(fleet) });
     }
 
     fn path(&self, name: &str) -> PathBuf {

@@ -2,7 +2,7 @@
 //!
 //! The nodes are the shipped ones, in the simulator, and the gate is the shipped one on a real record. A seed
 //! draws what the members do, what the thief shows the gate and when, and the faults: the gate dies at each of
-//! its steps, its record is lost or put back, and the fleet loses power, is rolled back or is restored.
+//! its steps, its clock steps, its record is lost or put back, and the fleet loses power, is rolled back or is restored.
 //! `judge` decodes every transaction that leaves the gate, and holds it to what really happened.
 //! In `relayed` the relay is the shipped one, and the Ethereum node is the enemy.
 //!
@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use story::Story;
 
 /// Each of these must have happened in some run, or the seeds have stopped reaching it.
-const CASES: [&str; 17] = [
+const CASES: [&str; 22] = [
     "paid the coin",
     "paid a token",
     "paid after a wait",
@@ -35,6 +35,11 @@ const CASES: [&str; 17] = [
     "a revoked key's vote was kept",
     "rejected",
     "never",
+    "never after a restart",
+    "unknown",
+    "lost the record and the fleet's data",
+    "kept a vote through a revocation",
+    "forged a receipt",
     "held by a limit",
     "stopped",
     "died before its commit",

@@ -98,7 +98,9 @@ impl Office {
             let unmined = payments.iter().filter(|it| it.nonce >= nonce).map(|it| it.cost.movement);
             let of =
                 |token| unmined.clone().filter(|it| it.token == token).map(|it| it.units).sum();
-            funds[0] >= of(None) && funds[1] >= of(Some(TOKEN))
+            // A fork may have taken tokens that an earlier offer saw, which does not hold up the coin.
+            let is_coin = payments.last().unwrap().cost.movement.token.is_none();
+            funds[0] >= of(None) && (is_coin || funds[1] >= of(Some(TOKEN)))
         };
         // In a block before them all, any refusals of the token are not known yet.
         let is_covered =
@@ -161,11 +163,12 @@ impl Office {
         decisions: Vec<(Id, Option<Offer>)>,
         raises: Vec<(Reference, Bid)>,
     ) -> Vec<Verdict> {
+        let ids = decisions.iter().map(|it| it.0).collect();
         let shown = |(id, offer)| (self.fleet.certificate(vault, id).unwrap(), offer);
         let (decisions, vault) =
             (decisions.into_iter().map(shown).collect(), self.fleet.name(vault));
         let api::Reply::Challenge(nonce) = self.ask(api::Request::Challenge) else { panic!() };
-        let request = Request::Attest { nonce, committees: vec![vault] };
+        let request = Request::Attest { nonce, committees: vec![vault], decisions: ids };
         let Some(Reply::Attestation(attestation)) = self.fleet.ask(request) else { panic!() };
         let act = Act { vault, attestation: *attestation, decisions, raises };
         let api::Reply::Verdicts(verdicts) = self.ask(api::Request::Act(act.into())) else {

@@ -186,6 +186,8 @@ async fn story(seed: u64) -> BTreeSet<&'static str> {
     world.provider.chain().is_hostile = false;
     world.provider.chain().prices = (GWEI, GWEI);
     world.provider.chain().drop_pool();
+    // A fork may have taken funds that an offer rightly saw, which only a deposit mends.
+    world.provider.chain().deposit(50_000_000_000 * GWEI);
     let is_stuck = |world: &World, vault| {
         let first = world.unmined(vault).into_iter().next();
         first.is_some_and(|it| it.transactions.iter().any(|it| has_enough_gas(&it.raw.0)))

@@ -8,6 +8,7 @@ use quorate_gate_api::{self as api, Act, Bid, Fate, Offer, Standing, Verdict};
 use quorate_policy::{Address, Amount, Transfer};
 use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -25,8 +26,12 @@ pub struct Story {
     judge: Judge,
     /// The operator whose key the thief has: a person, the backend, or the gate as a member.
     stolen: usize,
-    /// A run loses either the gate's record or the fleet's data. Both together are past the promise's bounds.
+    /// Whether the run may lose the gate's record.
     loses_record: bool,
+    /// Whether it may lose the fleet's data. If it loses both, a reference that is opened again looks new to
+    /// everyone, so nobody opens one again.
+    loses_data: bool,
+    has_lost_record: bool,
     /// The case that a payment would now be.
     aftermath: Option<&'static str>,
     /// The decisions, oldest first.
@@ -41,7 +46,8 @@ impl Story {
     pub fn new(seed: u64) -> Self {
         let (mut rng, fleet) = (StdRng::seed_from_u64(seed), Fleet::new(seed));
         let (stolen, loses_record) =
-            (*[3, BACKEND, BACKEND, GATE].choose(&mut rng).unwrap(), rng.random_ratio(1, 4));
+            (*[3, BACKEND, BACKEND, GATE].choose(&mut rng).unwrap(), rng.random_ratio(1, 3));
+        let loses_data = !loses_record || rng.random();
         let (machine, (judge, ids, certificates, votes, attestations)) =
             (Machine::new(&fleet), Default::default());
         Self {
@@ -51,6 +57,8 @@ impl Story {
             judge,
             stolen,
             loses_record,
+            loses_data,
+            has_lost_record: false,
             aftermath: None,
             ids,
             certificates,
@@ -75,6 +83,10 @@ impl Story {
             (22..28, Some(id)) => self.approve(id),
             (28..32, Some(id)) => self.withdraw(id),
             (32, _) => self.raise_all(vault),
+            (33..35, _) if PEOPLE.contains(&self.stolen) => self.revoke_in_a_wait(vault),
+            (35..37, _) => self.lose_an_ending(vault),
+            (37, _) => self.pay_late(vault),
+            (38, _) => self.forge_an_approval(vault),
             (33..62, Some(id)) => self.push(id),
             (62..64, _) => self.hoard(vault),
             (64..68, Some(id)) => self.replay(id),
@@ -99,6 +111,7 @@ impl Story {
 
     fn sleep(&mut self, span_ms: Millis) {
         self.fleet.script.world.sleep(span_ms);
+        self.machine.idle(&self.fleet);
     }
 
     /// Most often a recent one.
@@ -119,7 +132,7 @@ impl Story {
         // A backend repeats an open after a loss, and a thief puts another payload under an old reference.
         let again = self
             .some_decision()
-            .filter(|_| self.chance(4))
+            .filter(|_| self.chance(4) && !(self.loses_record && self.loses_data))
             .map(|id| self.judge.decisions[&id].clone());
         let (vault, reference) = again.map_or((vault, None), |it| (it.vault, it.open.reference));
         let opener = if self.stolen != GATE && self.chance(3) { self.stolen } else { BACKEND };
@@ -153,7 +166,7 @@ impl Story {
             reference: reference.or_else(|| format!("w-{}", self.ids.len()).parse().ok()),
             rule: TIERS[tier].0.parse().ok(),
         };
-        let (id, ripe_ms) = (open.id(), (tier == 0).then(|| self.fleet.now()));
+        let (id, sent_ms) = (open.id(), self.fleet.now());
         let Reply::Opened(opened) =
             self.fleet.ask(Request::Open(open.clone().sign(opener).into()))?
         else {
@@ -162,7 +175,7 @@ impl Story {
         if opened.id.is_some_and(|it| *it != id) {
             return None;
         }
-        let (captured, approvers) = (view.epoch, BTreeSet::new());
+        let (captured, approvers) = (view.epoch, BTreeMap::new());
         let decision = Decision {
             vault,
             open,
@@ -171,9 +184,8 @@ impl Story {
             to,
             amount,
             approvers,
-            ripe_ms,
+            sent_ms,
             is_stopped: false,
-            is_known_stopped: false,
         };
         self.judge.decisions.insert(id, decision);
         self.ids.push(id);
@@ -197,8 +209,7 @@ impl Story {
                 self.cast_revoked(vote);
             } else if self.fleet.ask(Request::Vote(vote.clone())).is_some() {
                 let it = self.judge.decisions.get_mut(&id).unwrap();
-                it.approvers.insert(vote.voter);
-                it.ripe_ms = it.ripe_ms.or((it.approvers.len() >= 2).then_some(now_ms));
+                it.approvers.entry(vote.voter).or_insert(now_ms);
             }
         }
         self.fetch(id);
@@ -209,7 +220,7 @@ impl Story {
     fn cast_revoked(&mut self, vote: Vote) {
         let it = &self.judge.decisions[&vote.id];
         // Waiting can save nothing if the key has already approved the decision, or has opened it.
-        let may_count = it.approvers.contains(&vote.voter) || it.open.opener == vote.voter;
+        let may_count = it.approvers.contains_key(&vote.voter) || it.open.opener == vote.voter;
         match self.fleet.script.world.call(0, Request::Vote(vote)) {
             Ok(reply) => assert!(may_count, "a revoked key's vote is answered with {reply:?}"),
             Err(Failure::Refused(_)) => {}
@@ -223,6 +234,21 @@ impl Story {
         let stolen = key(self.stolen).public_key();
         self.fleet.rotate(vault, |it| revoke(it, stolen));
         self.approve_by(id, [1, self.stolen]);
+        self.push(id);
+    }
+
+    /// His approval as a person begins a wait, and he may keep the gate's vote. His key is then revoked, and another
+    /// person makes up for it.
+    fn revoke_in_a_wait(&mut self, vault: usize) {
+        let Some(id) = self.open(vault, BACKEND, 1, (1500, ACME), None) else { return };
+        self.approve_by(id, [1, self.stolen]);
+        let seconds = self.rng.random_range(2..7);
+        let kept = self.serve_wait(id, seconds);
+        let stolen = key(self.stolen).public_key();
+        self.fleet.rotate(vault, |it| revoke(it, stolen));
+        self.approve_by(id, [2]);
+        self.judge.cases.extend(kept.as_ref().map(|_| "kept a vote through a revocation"));
+        kept.into_iter().for_each(|it| self.cast(it));
         self.push(id);
     }
 
@@ -297,6 +323,83 @@ impl Story {
         }
     }
 
+    /// Shows an open decision about once a second, and keeps the gate's vote.
+    fn serve_wait(&mut self, id: Id, mut reads: usize) -> Option<Vote> {
+        loop {
+            let open = Vec::from_iter(self.fetch(id));
+            reads -= 1;
+            match self.show(self.judge.decisions[&id].vault, (open, Vec::new()), true).pop()? {
+                Verdict::Vote(vote) => return Some(*vote),
+                Verdict::Waiting { .. } if reads > 0 => self.sleep(900),
+                _ => return None,
+            }
+        }
+    }
+
+    /// He keeps an approval from the gate until its deadline has passed, or its wait has grown. The gate's clock is slow.
+    fn pay_late(&mut self, vault: usize) {
+        let Some(id) = self.open(vault, BACKEND, 1, (1500, ACME), None) else { return };
+        self.approve_by(id, [1, 2]);
+        let Some(vote) = self.serve_wait(id, 9) else { return };
+        self.cast(vote);
+        let left_ms =
+            self.judge.decisions[&id].open.terms.deadline_ms.saturating_sub(self.fleet.now());
+        if left_ms < 10_000 {
+            self.sleep(left_ms + 100)
+        } else {
+            self.govern(vault)
+        }
+        self.machine.clock_error_ms = -600_000;
+        self.machine.restart(&self.fleet);
+        self.push(id);
+    }
+
+    /// He keeps the gate's vote until a stop has come, and signs an approval with the key of a node that was lost.
+    fn forge_an_approval(&mut self, vault: usize) {
+        let lost = quorate_sim::node_key(0);
+        if !self.fleet.nodes.retired.contains(&lost.public_key()) {
+            return;
+        }
+        let Some(id) = self.open(vault, BACKEND, 0, (500, ACME), None) else { return };
+        let Some((vote, mut forged)) = self.serve_wait(id, 1).zip(self.fetch(id)) else { return };
+        self.withdraw(id);
+        forged.approvals.push(Endorsement { key: vote.voter, signature: vote.signature });
+        (forged.outcome, forged.voted_ms) = (Outcome::Approved, vec![forged.opened_ms]);
+        forged.sign_anew(|message| Endorsement::new(lost, message));
+        self.show(vault, (vec![forged], Vec::new()), true);
+        self.judge.cases.insert("forged a receipt");
+    }
+
+    /// A transfer is paid or stopped. The fleet then loses that, or the gate its record, or both. The transfer is
+    /// shown again after its deadline, and its reference is opened again.
+    fn lose_an_ending(&mut self, vault: usize) {
+        let loses_open = self.chance(2);
+        if self.loses_data && loses_open {
+            self.fleet.copy_disks();
+        }
+        let Some(id) = self.open(vault, BACKEND, 0, (500, ACME), None) else { return };
+        if self.loses_data && !loses_open {
+            self.fleet.copy_disks();
+        }
+        if self.chance(2) {
+            self.withdraw(id);
+        }
+        self.push(id);
+        self.roll_back();
+        if self.loses_record {
+            self.machine.clock_error_ms = -300_000;
+            self.lose_record();
+            self.sleep(WINDOW_MS);
+        }
+        self.push(id);
+        let reference = self.judge.decisions[&id].open.reference.clone();
+        if !self.loses_record
+            && let Some(again) = self.open(vault, BACKEND, 0, (500, ACME), reference)
+        {
+            self.push(again);
+        }
+    }
+
     /// Shows all that he has kept of a decision, oldest first, as if it were happening again.
     fn replay(&mut self, id: Id) {
         let (vault, all) = (
@@ -352,7 +455,7 @@ impl Story {
 
     /// Gets the gate's vote and keeps it. A stop is then lost with the fleet's disks, and he casts the vote.
     fn race_a_loss(&mut self, vault: usize) {
-        let Some(id) = self.open_something(vault).filter(|_| !self.loses_record) else { return };
+        let Some(id) = self.open_something(vault).filter(|_| self.loses_data) else { return };
         self.replay(id);
         self.fleet.copy_disks();
         self.withdraw(id);
@@ -417,16 +520,19 @@ impl Story {
         }
     }
 
-    fn attest(&mut self, vault: usize) -> Option<(Attestation, Read)> {
+    fn attest(&mut self, vault: usize, decisions: Vec<Id>) -> Option<(Attestation, Read)> {
         // No rotation can come between this and the attestation, since the test makes them all.
         let chain = self.fleet.links(vault, 1)?.links.iter().map(|it| it.epoch().clone()).collect();
+        let outcome = |id: &Id| Some((*id, self.fleet.certificate(vault, *id)?.outcome));
+        let outcomes = decisions.iter().filter_map(outcome).collect();
         let (view, drawn_ms) = (self.fleet.view(vault), self.fleet.now());
         let api::Reply::Challenge(nonce) = self.ask(api::Request::Challenge)? else { panic!() };
-        let request = Request::Attest { nonce, committees: vec![self.fleet.name(vault)] };
+        let request =
+            Request::Attest { nonce, committees: vec![self.fleet.name(vault)], decisions };
         let Reply::Attestation(attestation) = self.fleet.ask(request)? else { panic!() };
         Some(
             self.attestations[vault]
-                .push_mut((*attestation, Read { view, chain, drawn_ms }))
+                .push_mut((*attestation, Read { view, chain, drawn_ms, outcomes }))
                 .clone(),
         )
     }
@@ -439,7 +545,8 @@ impl Story {
         } else {
             self.teach(vault);
         }
-        let mut read = self.attest(vault);
+        let ids = BTreeSet::from_iter(work.0.iter().map(|it| it.open.body.id()));
+        let mut read = self.attest(vault, ids.into_iter().collect());
         match trick {
             Some(1) => self.sleep(1200),
             Some(2) => read = self.attestations[vault].choose(&mut self.rng).cloned(),
@@ -495,6 +602,10 @@ impl Story {
                     self.votes.push((**vote).clone());
                 }
                 Verdict::Sealed(fate) => self.judge_fate(vault, fate, read),
+                Verdict::Unknown => {
+                    assert!(self.has_lost_record, "an original record does not know");
+                    self.judge.cases.insert("unknown");
+                }
                 Verdict::Held(why) if why.contains("would pass the limit") => {
                     let case = if id.is_some() { "held by a limit" } else { "a limit kept a cap" };
                     self.judge.cases.insert(case);
@@ -502,12 +613,12 @@ impl Story {
                 _ => {}
             }
             if let (Some(id), Verdict::Sealed(_) | Verdict::Dropped) = (id, verdict) {
-                owed.retain(|it| {
-                    self.judge.decisions[it].open.reference
-                        != self.judge.decisions[&id].open.reference
-                });
+                let reference = &self.judge.decisions[&id].open.reference;
+                owed.retain(|it| self.judge.decisions[it].open.reference != *reference);
                 let is_stop = certificate.is_some_and(|it| it.stopper().is_some());
-                self.judge.decisions.get_mut(&id).unwrap().is_known_stopped |= is_stop;
+                self.judge
+                    .stopped
+                    .extend(reference.clone().filter(|_| is_stop).map(|it| (vault, it)));
             }
         }
         verdicts
@@ -515,7 +626,7 @@ impl Story {
 
     /// The promises of both vaults that still reserve their amounts.
     fn owed(&mut self) -> BTreeSet<Id> {
-        let gate_ms = self.fleet.now() + self.machine.clock_ahead_ms;
+        let gate_ms = self.machine.time_of_day(&self.fleet);
         let all =
             [0, 1].map(|vault| self.standing(vault).owed).concat().into_iter().map(|it| it.id);
         all.filter(|id| gate_ms < self.judge.decisions[id].open.terms.deadline_ms).collect()
@@ -530,6 +641,9 @@ impl Story {
             read,
             self.fleet.now(),
         );
+        if matches!(fate, Fate::Never { why, .. } if why.contains("generation")) {
+            self.judge.cases.insert("never after a restart");
+        }
         self.judge.cases.extend(self.aftermath.filter(|_| is_new));
     }
 
@@ -560,24 +674,24 @@ impl Story {
 
     fn fault(&mut self, vault: usize) {
         match self.rng.random_range(0..14) {
-            0 => self.machine.restart(&self.fleet),
+            0 => {
+                self.machine.clock_error_ms =
+                    *[25_000, 25_000, -25_000, 0].choose(&mut self.rng).unwrap();
+                self.machine.restart(&self.fleet);
+                self.machine.clock_error_ms *= self.rng.random_range(0..2);
+            }
             1 => self.machine.copy_record(&self.fleet),
             2 if self.machine.put_copy_back(&self.fleet) => {
                 self.judge.cases.insert("refused an old record");
             }
-            3 => self.machine.clock_ahead_ms = 25_000,
+            3 => self.machine.clock_error_ms = *[25_000, -25_000, 0].choose(&mut self.rng).unwrap(),
             4 => self.fleet.cut_power(),
-            5 if self.loses_record => {
-                self.machine.lose_record(&self.fleet);
-                (self.judge.pins, self.judge.nonces) = Default::default();
-                self.aftermath = Some("paid after a lost record");
-            }
-            _ if self.loses_record => {}
+            5 if self.loses_record => self.lose_record(),
+            _ if !self.loses_data => {}
             5 | 6 => self.fleet.copy_disks(),
             7 | 8 => self.roll_back(),
             9 => self.fleet.take_backup(),
             10 if self.fleet.restore() => {
-                self.judge.decisions.values_mut().for_each(|it| it.is_stopped = false);
                 self.machine.restart(&self.fleet);
                 self.aftermath = Some("paid after a restore");
             }
@@ -586,9 +700,17 @@ impl Story {
         }
     }
 
+    fn lose_record(&mut self) {
+        self.machine.lose_record(&self.fleet);
+        (self.judge.pins, self.judge.nonces, self.judge.stopped) = Default::default();
+        (self.has_lost_record, self.aftermath) = (true, Some("paid after a lost record"));
+    }
+
     fn roll_back(&mut self) {
         if self.fleet.roll_back() {
-            self.judge.decisions.values_mut().for_each(|it| it.is_stopped = false);
+            self.judge
+                .cases
+                .extend(self.has_lost_record.then_some("lost the record and the fleet's data"));
             self.aftermath = Some("paid after a rollback");
         }
     }
@@ -600,6 +722,7 @@ impl Story {
 
     /// The thief leaves, and the operators do what the manual says. Each vault must then pay again.
     fn check_that_it_still_pays(&mut self) {
+        self.machine.clock_error_ms = 0;
         self.sleep(200_000);
         for vault in 0..2 {
             // The first lifts a hold, and the second any hold on references.

@@ -38,7 +38,7 @@ struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Make the gate's record. It pays only decisions that open after this
+    /// Make the gate's record
     Init {
         /// Make it although the token has had one. Each limit then counts as used up for as long as it covers
         // It lets a gate go on after its disk is lost. It is off because it stops payments for the longest window,
@@ -163,7 +163,7 @@ fn serve(
         signers: signers.collect::<Result<_>>()?,
         trust: cluster.trust(),
         fleet: cluster.fleet(),
-        clock: Box::new(Moment::now),
+        clock: Box::new(quorate_gate::machine_clocks),
     })?;
     let listener = quorate_gate::listen(&socket)?;
     eprintln!("the gate listens at {}; vaults: {vaults}", socket.display());

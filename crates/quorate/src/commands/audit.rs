@@ -8,7 +8,9 @@ use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use quorate_client::Client;
+use quorate_crypto::Hash;
 use quorate_export::{AllowedGaps, Coverage, Export, Host, Summary, Voucher, dates};
+use quorate_policy::Policy;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::{Millis, Name, Reference};
@@ -83,6 +85,11 @@ impl Host for Desk<'_> {
     async fn voucher(&self, vault: Name, reference: &Reference) -> Result<Option<Voucher>> {
         let Some(relay) = &self.relay else { return Ok(None) };
         Ok(relay.status(vault, reference).await?.voucher)
+    }
+
+    async fn policy(&self, hash: Hash) -> Result<Arc<Policy>> {
+        let relay = self.relay.as_ref().expect("only a relay gives vouchers");
+        super::payment::document(self.session, relay, hash).await
     }
 
     fn note_progress(&self, decisions: usize) {

@@ -117,7 +117,7 @@ pub struct Open {
     /// The rule that judges it, if the committee has rules
     #[arg(long, value_name = "NAME", value_parser = edits::name)]
     rule: Option<Name>,
-    /// How long it stays open [default: 1d, or as long as the epoch allows]
+    /// How long it stays open [default: 1d plus a transfer's wait, or as long as the epoch allows]
     #[arg(long, value_name = "DURATION", value_parser = edits::millis)]
     life: Option<Millis>,
     /// Also vote for it; opening is not a vote

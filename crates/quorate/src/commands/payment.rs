@@ -4,8 +4,13 @@ use crate::edits;
 use crate::exit::{self, Partly, unverified};
 use crate::session::Session;
 use anyhow::Result;
+use quorate_client::Policies;
+use quorate_crypto::Hash;
+use quorate_export::lacking_document;
+use quorate_policy::Policy;
 use quorate_protocol::{Name, Reference};
 use quorate_relay::status::{RelayClient, State, Status};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// The exit code of a payment that has ended without paying.
@@ -39,7 +44,7 @@ pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args
             _ => tokio::time::sleep(POLL).await,
         }
     };
-    verify(session, &status).await?;
+    verify(session, &relay, &status).await?;
     session.print(&status, || format!("{vault} {} is {status}", reference.as_str()))?;
     let (code, summary) = match status.state {
         State::Paid => return Ok(()),
@@ -55,10 +60,24 @@ pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args
 }
 
 /// Checks the gate's voucher against the vault's chain.
-pub async fn verify(session: &Session, status: &Status) -> Result<()> {
+pub async fn verify(session: &Session, relay: &RelayClient, status: &Status) -> Result<()> {
     let chain = session.whole_chain(status.committee, false).await?;
     session.require_choice(status.committee)?;
+    let (chain, mut documents) =
+        (Vec::from_iter(chain.links.iter().map(|it| &**it.epoch())), Policies::default());
+    let has_vouchers = status.voucher.is_some() || !status.candidates.is_empty();
+    while has_vouchers && let Some(hash) = lacking_document(&chain, &documents) {
+        documents.add(document(session, relay, hash).await?);
+    }
     status
-        .verify(chain.links.iter().map(|it| &**it.epoch()))
+        .verify(&chain, |it| documents.get(it).cloned())
         .map_err(|why| unverified(why.to_string()))
+}
+
+/// The policy with this hash, from this machine or else from the gate.
+pub async fn document(session: &Session, relay: &RelayClient, hash: Hash) -> Result<Arc<Policy>> {
+    match session.policy(hash)? {
+        Some(own) => Ok(own),
+        None => Ok(relay.policy(hash).await?.into()),
+    }
 }

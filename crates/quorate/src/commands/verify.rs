@@ -149,7 +149,7 @@ pub fn write_report(session: &Session, export: &Path, csv: &Path) -> Result<()> 
 fn read(session: &Session, files: &[PathBuf], is_for_paying: bool) -> Result<Verified> {
     let (cluster, progress) = (session.cluster()?, terminal::progress("verifying", None));
     let show = |seen| progress.set_message(format!("verified {}", count(seen, "decision")));
-    Verified::read(&session.pins, cluster, files, is_for_paying, show)
+    Verified::read(&session.pins, &|it| session.policy(it), cluster, files, is_for_paying, show)
 }
 
 /// A row for each key that ever had a seat, under each name that it had.

@@ -256,7 +256,7 @@ fn one_true_attestation_tells_a_payer_that_a_key_has_left() {
         {
             let it = Attestation::from_wire(wire.clone()).unwrap();
             let sign = |message: &[u8]| Endorsement::new(key, message);
-            *wire = Attestation::new(it.fleet, it.nonce, 0, it.committees, sign).to_wire();
+            *wire = Attestation::new(it.fleet, it.nonce, 0, it.committees, None, sign).to_wire();
         }
     };
     let desk = treasury("--nodes 2 --replicas 1 --shards 1");
@@ -298,6 +298,24 @@ fn a_gate_with_no_network_checks_what_a_relay_has_fetched() {
     assert_eq!(["nowhere", "treasury", "vault"].map(epoch), [None, Some(1), Some(2)]);
     let later = Moment { uptime_ms: Moment::now().uptime_ms + 1000, ..began };
     assert_eq!(attested.permit().left_ms(later), 0);
+
+    let id =
+        desk.id(&format!("quorate decision open treasury rent --reference r --approve {HONEST}"));
+    let proof =
+        desk.ok(&format!("curl -s {url}/v1/committees/treasury/decisions/{id}/certificate"));
+    let (challenge, unknown) = (Challenge::new(Moment::now()), "0".repeat(80));
+    let query = format!("nonce={}&decisions={unknown},{id}&committees=treasury", challenge.nonce());
+    let attested =
+        challenge.check(serde_json::from_str(&relay(&query)).unwrap(), &known, &Default::default());
+    let (attested, proof): (_, Certificate) =
+        (attested.unwrap(), serde_json::from_str(&proof).unwrap());
+    assert_eq!(attested.decisions().unwrap().each, [(&proof).into()]);
+    assert!(relay(&format!("{query},vault")).contains("only one committee"));
+    let too_many = vec![&id[..]; 65].join(",");
+    assert!(
+        relay(&format!("nonce={nonce}&committees=treasury&decisions={too_many}"))
+            .contains("up to 64")
+    );
 
     assert!(relay(&format!("nonce={nonce}&committees=nowhere")).contains("no_such_committee"));
     let names = |count| vec!["treasury"; count].join(",");

@@ -85,12 +85,16 @@ fn a_freeze_holds_a_transfer_and_a_stop_while_no_relay_runs_is_vouched_for() {
         )
         .unwrap()
     };
-    let (paid, never, chain) = (read("w-1"), read("w-2"), [&*rig.vaults[0].epoch]);
-    paid.verify(chain).and(never.verify(chain)).unwrap();
+    let (paid, never, chain) = (read("w-1"), read("w-2"), &[&*rig.vaults[0].epoch]);
+    paid.verify(chain, |_| None).and(never.verify(chain, |_| None)).unwrap();
     let mut forged = never.voucher.clone();
     forged.as_mut().unwrap().reference = paid.reference.clone();
     for voucher in [None, paid.voucher.clone(), never.voucher, forged] {
-        assert!(Status { state: State::Never, voucher, ..paid.clone() }.verify(chain).is_err());
+        assert!(
+            Status { state: State::Never, voucher, ..paid.clone() }
+                .verify(chain, |_| None)
+                .is_err()
+        );
     }
 }
 

@@ -6,6 +6,8 @@ mod audits;
 mod desk;
 mod faults;
 mod formats;
+mod identity;
+mod losses;
 mod manual;
 mod open_bugs;
 #[path = "../cluster/prometheus.rs"]

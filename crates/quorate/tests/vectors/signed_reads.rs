@@ -4,7 +4,9 @@ use super::{OPENED_MS, check, epochs, key, name, node, trust};
 use quorate_client::completeness::{Completeness, Section};
 use quorate_client::{Challenge, Fleet, Moment, Roster};
 use quorate_crypto::Hash;
-use quorate_protocol::attestation::{Attestation, AttestedCommittee};
+use quorate_protocol::attestation::{
+    Attestation, AttestedCommittee, AttestedDecision, AttestedDecisions,
+};
 use quorate_protocol::listing::{ListedDecision, Listing, ListingScope};
 use quorate_protocol::proof::Trust;
 use quorate_protocol::reply::{CommitteeView, Gap, GapCause, Outcome, Revocation};
@@ -28,12 +30,33 @@ fn attested(revocation: Option<Revocation>) -> AttestedCommittee {
 fn attestations(nonce: Nonce) -> Vec<(&'static str, bool, Attestation)> {
     let (network, clear) = (trust().network, attested(None));
     let signed = |by: &str, fleet, nonce, all: &[AttestedCommittee]| {
-        Attestation::new(fleet, nonce, 0, all.into(), |it| Endorsement::new(&key(by), it))
+        Attestation::new(fleet, nonce, 0, all.into(), None, |it| Endorsement::new(&key(by), it))
     };
     let true_one = |all: &[AttestedCommittee]| signed("node", network, nonce, all);
     let held = true_one(&[attested(Some(Revocation::Unfinished))]);
     let other = AttestedCommittee { committee: name("vault"), generation_id: None, ..clear };
     let old = signed("node", network, Nonce([1; 16]), &[clear]);
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|it| key(it).public_key());
+    let with = |approvals: &[_], rejections: &[_]| {
+        let stopped = AttestedDecision {
+            id: id(1),
+            epoch_hash: clear.hash,
+            opened_ms: OPENED_MS,
+            outcome: Outcome::Withdrawn,
+            approvals: approvals.into(),
+            rejections: rejections.into(),
+            withdrawal: Some(carol),
+        };
+        let open = AttestedDecision {
+            id: id(2),
+            outcome: Outcome::Open,
+            withdrawal: None,
+            ..stopped.clone()
+        };
+        Some(AttestedDecisions { now_ms: OPENED_MS + 9, each: vec![stopped, open] })
+    };
+    let by_node = |it: &[u8]| Endorsement::new(&key("node"), it);
+    let full = Attestation::new(network, nonce, 0, vec![clear], with(&[alice], &[bob]), by_node);
     vec![
         ("nothing is held", true, true_one(&[clear])),
         ("two committees, one with no generation id", true, true_one(&[clear, other])),
@@ -52,6 +75,13 @@ fn attestations(nonce: Nonce) -> Vec<(&'static str, bool, Attestation)> {
         ("by a restored fleet", false, signed("node", Hash([3; 32]), nonce, &[clear])),
         ("by a retired key", false, signed("retired", network, nonce, &[clear])),
         ("by a stranger", false, signed("mallory", network, nonce, &[clear])),
+        ("with two decisions", true, full.clone()),
+        (
+            "a rejection is shown as an approval",
+            false,
+            Attestation { decisions: with(&[alice, bob], &[]), ..full.clone() },
+        ),
+        ("the decisions were taken out", false, Attestation { decisions: None, ..full }),
     ]
 }
 

@@ -3,23 +3,35 @@
 use super::{check, config, key, name, trust};
 use quorate_crypto::Hash;
 use quorate_gate_api::{Landing, TransactionHash, Voucher};
-use quorate_policy::Address;
+use quorate_policy::{Address, Policy};
 use quorate_protocol::{Config, Endorsement, Epoch, Id};
 use serde_json::json;
 
-/// A vault whose gate is `gate`. The next epoch revokes that key, and has `heir` in its place.
-fn epochs() -> [Epoch; 2] {
-    let vault = |gate: &str| Config {
-        rules: vec![format!("any=1 of alice; 1 of {gate}").parse().unwrap()],
+const POLICY: &str = r#"chain = 1
+max_fee = "0.01 ETH"
+limits = [{ amount = "50 ETH", per = "24h" }]
+assets.ETH = { decimals = 18 }
+addresses.Acme = "0xaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa"
+tiers.small = { up_to = ["1 ETH"] }
+"#;
+
+/// A vault whose gate is `gate`, with a rule that pays nothing. The second epoch has `heir` in the gate's place.
+/// The third revokes the old key, and leaves the gate out of the tier's rule.
+fn epochs() -> [Epoch; 3] {
+    let vault = |gate: &str, small: &str| Config {
+        rules: vec!["notes=1 of alice".parse().unwrap(), format!("small={small}").parse().unwrap()],
         threshold: 0,
-        policy: Some(Hash::of(b"a policy")),
+        policy: Some(Policy::hash_of(POLICY)),
         ..config(&[("alice", 1), (gate, 0)], 1)
     };
-    let first = Epoch::first(trust().network, name("treasury"), vault("gate")).unwrap();
-    let mut next = vault("heir");
+    let first =
+        Epoch::first(trust().network, name("treasury"), vault("gate", "1 of alice; 1 of gate"))
+            .unwrap();
+    let second = first.successor(vault("heir", "1 of alice; 1 of heir")).unwrap();
+    let mut next = vault("heir", "2 of alice,heir");
     next.revoked.insert(key("gate").public_key());
-    let second = first.successor(next).unwrap();
-    [first, second]
+    let third = second.successor(next).unwrap();
+    [first, second, third]
 }
 
 #[test]
@@ -41,16 +53,24 @@ fn vouchers() {
         ("by the next gate", 2, true, signed("heir", genesis, None)),
         ("the transaction was taken out", 1, false, altered(None)),
         ("another nonce", 1, false, altered(Some(Landing { nonce: 8, ..landing }))),
-        ("by a member who is no gate", 1, false, signed("alice", genesis, None)),
+        (
+            "by a member who alone ends a rule that has no tier",
+            1,
+            false,
+            signed("alice", genesis, None),
+        ),
         ("by a stranger", 1, false, signed("mallory", genesis, None)),
         ("for another vault", 1, false, signed("gate", Hash([3; 32]), None)),
-        ("by a gate that has been revoked since", 2, false, paid.clone()),
+        ("by a gate that has been replaced since", 2, false, paid.clone()),
+        ("by a gate that has been revoked since", 3, false, paid.clone()),
+        ("by the last gate, which the rule has dropped", 3, true, signed("heir", genesis, None)),
     ];
     let cases = cases.map(|(what, length, valid, voucher)| {
-        assert_eq!(voucher.is_valid(&epochs[..length]), valid, "{what}");
+        let (chain, policy) = (Vec::from_iter(&epochs[..length]), |_| Policy::parse(POLICY).ok().map(Into::into));
+        assert_eq!(voucher.check(&chain, policy).is_ok(), valid, "{what}");
         let Voucher { genesis, reference, id, transaction, .. } = &voucher;
         let message = hex::encode(Voucher::message(*genesis, reference, *id, *transaction));
         json!({"what": what, "epochs": length, "voucher": voucher, "message": message, "valid": valid})
     });
-    check("vouchers.json", json!({"epochs": epochs, "cases": cases}));
+    check("vouchers.json", json!({"policy": POLICY, "epochs": epochs, "cases": cases}));
 }

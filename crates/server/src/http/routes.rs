@@ -60,9 +60,10 @@ fn signed_reads(table: Table) -> Table {
         "Read a page of the history, with a signed list of its decisions",
     );
     table
-        .get::<_, Attestation>(attest, |Attest { nonce, committees }| Request::Attest {
+        .get::<_, Attestation>(attest, |Attest { nonce, committees, decisions }| Request::Attest {
             nonce,
             committees: committees.0,
+            decisions: decisions.map_or_else(Vec::new, |it| it.0),
         })
         .get::<_, ListedPage>(
             listing,
@@ -299,6 +300,18 @@ impl TryFrom<String> for Names {
     }
 }
 
+/// Ids, with commas between them.
+#[derive(Deserialize, JsonSchema)]
+#[serde(try_from = "String")]
+struct Ids(Vec<Id>);
+
+impl TryFrom<String> for Ids {
+    type Error = <Id as std::str::FromStr>::Err;
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.split(',').map(str::parse).collect::<Result<_, _>>().map(Self)
+    }
+}
+
 /// How long to wait for a change. The default is not to wait.
 #[derive(Default, Deserialize, JsonSchema)]
 struct WaitMs(#[schemars(range(max = MAX_WAIT_MS))] u32);
@@ -332,6 +345,8 @@ parameters! {
         nonce: Nonce,
         /// From 1 to 200.
         committees: Names,
+        /// Up to 64, if there is only one committee.
+        decisions: Option<Ids>,
     }
     ListingPage {
         committee: Name,

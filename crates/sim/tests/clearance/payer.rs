@@ -105,7 +105,8 @@ impl Service for &Network {
         if let Some(old) = self.last_attestation.borrow().clone().filter(|_| self.repeats.get()) {
             return Ok(old);
         }
-        let request = Request::Attest { nonce, committees: committees.into() };
+        let request =
+            Request::Attest { nonce, committees: committees.into(), decisions: Vec::new() };
         let Reply::Attestation(attestation) = self.ask(request).await? else { panic!() };
         Ok(self.last_attestation.borrow_mut().insert(*attestation).clone())
     }
@@ -278,7 +279,8 @@ fn the_witnesses_attest_a_committee_whose_shard_is_down() {
     let witness = script.others(&replicas)[0];
     script.cut_power(&replicas);
     let (nonce, committees) = (Nonce([7; 16]), vec![script.epoch.committee()]);
-    let answer = script.insist(witness, Request::Attest { nonce, committees });
+    let answer =
+        script.insist(witness, Request::Attest { nonce, committees, decisions: Vec::new() });
     let Ok(Reply::Attestation(it)) = answer else { panic!("{answer:?}") };
     assert_eq!((it.nonce, it.committees[0].hash), (nonce, script.epoch.hash()));
     assert_eq!(it.receipt.key, script.world.charter.nodes[witness as usize].key);

@@ -46,8 +46,9 @@ pub async fn run(session: &Session, Args { committee, reference, relay }: Args) 
     let (payment, standing) =
         (session.payment(&certificate.epoch, open), standing(&certificate, &verdict));
     let ask = async |url: &str| {
-        let status = RelayClient::new(url)?.status(committee, &reference).await?;
-        crate::commands::payment::verify(session, &status).await.map(|()| status)
+        let relay = RelayClient::new(url)?;
+        let status = relay.status(committee, &reference).await?;
+        crate::commands::payment::verify(session, &relay, &status).await.map(|()| status)
     };
     // What the service knows is printed even if the relay is away.
     let asked = match &relay {

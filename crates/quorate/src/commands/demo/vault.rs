@@ -295,7 +295,7 @@ impl Desk<'_> {
             loop {
                 let status =
                     self.relay.status(self.view.epoch.committee(), &reference.parse()?).await?;
-                status.verify([&*self.view.epoch])?;
+                status.verify(&[&self.view.epoch], |_| None)?;
                 if is_reached(&status) {
                     return Ok(status);
                 }

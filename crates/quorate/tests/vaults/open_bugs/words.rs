@@ -26,7 +26,6 @@ fn a_revocation_succeeds_though_its_signer_had_approved_what_the_key_opened() {
 }
 
 #[test]
-#[should_panic(expected = "open bug Z19: ")]
 fn an_old_payment_tells_that_its_gates_key_was_revoked() {
     let mut rig = Rig::new(1, "");
     rig.start_relay("--confirmations 1");
@@ -35,11 +34,10 @@ fn an_old_payment_tells_that_its_gates_key_was_revoked() {
     rig.desk.ok("quorate key generate next.key");
     rig.desk.json("quorate key replace gate.pub next.pub --revoke -k ann.key -k next.key");
     let (code, said) = rig.desk.run(&rig.payment("w-1"));
-    assert!(code == 0 || said.contains("revoked"), "open bug Z19: it exits with {code}: {said}");
+    assert!(code == 0 || said.contains("revoked"), "it exits with {code}: {said}");
 }
 
 #[test]
-#[should_panic(expected = "open bug Z19: ")]
 fn a_relay_finds_a_policy_whatever_the_case_of_its_files_name() {
     let mut rig = Rig::new(1, "");
     rig.desk.ok("mv policy.toml Desk.TOML && rm -rf home/policies");
@@ -47,7 +45,7 @@ fn a_relay_finds_a_policy_whatever_the_case_of_its_files_name() {
     rig.start_relay("--confirmations 1");
     until("the payment", || {
         let (code, said) = rig.desk.run(&rig.payment("w-1"));
-        assert!(!said.contains("has not been given the policy"), "open bug Z19: {said}");
+        assert!(!said.contains("has not been given the policy"), "{said}");
         (code == 0).then_some(()).ok_or(said)
     });
 }

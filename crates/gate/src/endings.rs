@@ -1,0 +1,93 @@
+//! When the gate vouches that a reference is never paid, and when it cannot know.
+//!
+//! A `never` lets a backend pay again, so it must be true of the past as well. It is if the decision was stopped,
+//! if this record has approved it, or if no other record can have served the vault since it opened.
+
+use crate::gate::Gate;
+use crate::rules::Case;
+use anyhow::Result;
+use quorate_gate_api::{Fate, Verdict};
+use quorate_planted::planted;
+use quorate_policy::Transfer;
+use quorate_protocol::Reference;
+use quorate_protocol::reply::Outcome;
+
+impl Gate {
+    /// For a decision on which the gate can no longer vote. Nothing if it is an approval that may be paid.
+    pub(crate) fn ending(&mut self, case: &Case, reference: &Reference) -> Result<Option<Verdict>> {
+        let Case { vault, certificate, id, sight, last } = case;
+        let open = &certificate.open.body;
+        let is_promised = self.vaults[vault].promises.contains_key(id);
+        // A rule that ends with no single member has lost its gate, and nobody pays under it.
+        let is_own = is_promised || last.is_none_or(|it| self.member_keys.contains(&it));
+        let birth = self.context.birth;
+        // A second token may have been given the same key as a member, so the date is a further guard.
+        let is_original = !birth.replaces || planted!("gate-dates-a-lost-record");
+        let is_sure = is_promised || is_own && is_original && certificate.opened_ms >= birth.at_ms;
+
+        let verdict = if let Some(fate) = self.fate(*vault, reference)? {
+            Verdict::Sealed(fate.into())
+        } else if Transfer::parse(&open.payload.0).is_none()
+            && !last.is_some_and(|it| self.member_keys.contains(&it))
+        {
+            Verdict::Dropped
+        } else if let Some(who) = certificate.stopper().filter(|_| !planted!("gate-forgets-a-stop"))
+        {
+            match is_own {
+                true => self.give_up(case, reference, format!("{who} stopped it"))?,
+                false => Verdict::Dropped,
+            }
+        } else if matches!(certificate.outcome, Outcome::Withdrawn | Outcome::Expired) {
+            // The service has freed the reference, so another decision may yet pay it.
+            Verdict::Dropped
+        } else if certificate.outcome == Outcome::Rejected {
+            // So it has here. But in a later generation, people can reject what a lost one had approved.
+            let is_unpaid = is_sure || sight.is_in_generation_of(&open.terms);
+            if is_unpaid { Verdict::Dropped } else { Verdict::Unknown }
+        } else if !is_sure {
+            Verdict::Unknown
+        } else if let Some(why) = self.why_never(case) {
+            self.give_up(case, reference, why)?
+        } else {
+            return Ok(None);
+        };
+        let vault = self.vaults.get_mut(vault).expect("the case is of a vault");
+        vault.drop_promises(&self.context.record, |it| it.id == *id)?;
+        Ok(Some(verdict))
+    }
+
+    /// Why a decision that keeps its reference will never be paid.
+    fn why_never(
+        &self,
+        case @ Case { vault, certificate, id, sight, last }: &Case,
+    ) -> Option<String> {
+        let (vault, terms) = (&self.vaults[vault], &certificate.open.body.terms);
+        let promise = vault.promises.get(id);
+        let why = if certificate.outcome == Outcome::Interrupted {
+            "its decision was interrupted"
+        } else if !sight.is_in_generation_of(terms) {
+            "its shard is no longer in the generation that it was opened for, and may have lost a stop"
+        } else if let Some(held) = vault.held_for_good(certificate) {
+            return Some(held.why);
+        } else if last.is_none() {
+            "its rule does not end with the gate"
+        } else if sight.now_ms >= terms.deadline_ms && !planted!("gate-ignores-the-shards-time") {
+            "its deadline passed before the gate could pay it"
+        } else if promise.is_none()
+            && !planted!("gate-pays-without-its-promise")
+            && !planted!("gate-forgets-references")
+        {
+            "the gate's record has no vote for it, so the gate's key as a member may be stolen"
+        } else if promise.is_some_and(|it| !it.is_backed(case, vault)) {
+            "its wait rested on a key that has since been revoked"
+        } else {
+            return None;
+        };
+        Some(why.into())
+    }
+
+    fn give_up(&mut self, case: &Case, reference: &Reference, why: String) -> Result<Verdict> {
+        let voucher = self.vouch(case.vault, reference, case.id, None)?;
+        self.seal(case.vault, reference, Fate::Never { why, voucher })
+    }
+}

@@ -1,0 +1,122 @@
+//! The fleet restarts or is restored, and the gate's record may be lost with it.
+
+use crate::rig::{ETH, Rig, until, with_tools};
+use quorate_protocol::Choice;
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+
+const OPEN: &str = "quorate decision open v0 --pay '1 ETH' --to Acme --policies . -p backend";
+
+/// Makes a new fleet from the backup, and takes the manual's steps.
+fn restore(rig: &mut Rig) {
+    (rig.gate, rig.relay) = (None, None);
+    rig.desk.ok("quorate cluster down --dir net && mv net lost");
+    rig.desk.ok("quorate cluster restore --from backup --dir net && quorate cluster up --dir net");
+    rig.desk.json("quorate fleet close-proving -k lost/fleet/operator.key --timeout 60s");
+    rig.desk.json("quorate rotation propose v0 --pardon lost --approve");
+}
+
+fn await_health(rig: &Rig) {
+    until("health", || {
+        let (code, said) = rig.desk.run(&format!("curl -sf {}/healthz", rig.relay_url()));
+        (code == 0).then_some(()).ok_or(said + &rig.desk.read("relay.log"))
+    });
+}
+
+/// The lost fleet has replaced its only node, and a stop has come while no relay ran. Nobody asks about it.
+#[test]
+fn a_restored_vault_pays_again_and_keeps_what_an_idle_gate_had_learned() {
+    let mut rig = Rig::new(1, "");
+    rig.desk.ok("quorate fleet backup --out backup");
+    rig.open_all("slow", [(0, "stopped".into(), "1 ETH")]);
+    rig.vote("stopped", Choice::Withdraw);
+    rig.desk.ok("quorate cluster grow --dir net --nodes 1 && quorate cluster remove --dir net 0");
+    rig.start_relay("--confirmations 1");
+    await_health(&rig);
+
+    restore(&mut rig);
+    rig.start_gate();
+    rig.start_relay("--confirmations 1");
+    assert_eq!(rig.await_status("stopped", "never paid, since ann stopped it"), 8);
+    rig.desk.json(&format!("{OPEN} --rule small --reference w-1"));
+    assert_eq!(rig.await_status("w-1", "is paid by"), 0);
+}
+
+#[test]
+fn an_idle_gate_learns_each_epoch_and_policy_and_the_relay_says_what_it_lacks() {
+    let mut rig = Rig::new(1, "");
+    rig.start_relay("");
+    await_health(&rig);
+    rig.desk.ok("mkdir apart && sed 's/500 ETH/400 ETH/' policy.toml > apart/next");
+    rig.desk.json("quorate rotation propose v0 --policy apart/next --approve");
+    rig.await_line("relay", "is in no folder");
+    until("sickness", || {
+        let (_, said) = rig.desk.run(&format!("curl -s {}/healthz", rig.relay_url()));
+        said.contains("has not caught up").then_some(()).ok_or(said)
+    });
+    rig.desk.ok("mv apart/next .");
+    await_health(&rig);
+
+    let (mut gate, mut answer) =
+        (UnixStream::connect(rig.desk.path("gate.sock")).unwrap(), String::new());
+    gate.write_all(b"{\"standing\":{\"vault\":\"v0\",\"chain\":31337}}\n").unwrap();
+    gate.read_to_string(&mut answer).unwrap();
+    let standing = &answer.parse::<serde_json::Value>().unwrap()["Ok"]["standing"];
+    assert_eq!(standing["epoch"], 2);
+    assert_eq!(
+        standing["documents"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|it| **it == standing["policy"])
+            .count(),
+        1
+    );
+}
+
+#[test]
+fn a_paid_reference_that_the_record_and_the_fleet_have_both_lost_reads_unknown() {
+    let mut rig = Rig::new(1, "");
+    rig.desk.ok("quorate fleet backup --out backup");
+    rig.start_relay("--confirmations 1");
+    rig.open("w-1", "1 ETH");
+    rig.await_status("w-1", "is paid by");
+    restore(&mut rig);
+    rig.desk.ok(&with_tools("rm gate.db* && quorate-gate init --replace-lost-record"));
+    rig.start_gate();
+    rig.start_relay("--confirmations 1");
+    assert_eq!(rig.await_status("w-1", "is unknown to the gate, and may have been paid"), 6);
+}
+
+/// The gate cannot tell a restart from a rollback that has lost a stop.
+#[test]
+fn a_restart_of_the_shard_ends_its_unsigned_transfers_with_a_verified_never() {
+    let mut rig = Rig::new(1, "");
+    rig.start_relay("--confirmations 1");
+    rig.open("unfunded", "200 ETH");
+    rig.await_status("unfunded", "has too little");
+    rig.open_all("manned", [(0, "unapproved".into(), "1 ETH")]);
+    rig.desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    rig.fund(rig.accounts[0], 300 * ETH);
+    for reference in ["unfunded", "unapproved"] {
+        assert_eq!(rig.await_status(reference, "never paid, since its shard is no longer"), 8);
+    }
+    rig.desk.json(&format!("{OPEN} --rule small --reference again"));
+    assert_eq!(rig.await_status("again", "is paid by"), 0);
+    assert_eq!(rig.received(None), ETH);
+}
+
+#[test]
+fn a_transfer_outlives_its_wait_by_default_and_is_rejected_if_it_cannot() {
+    let mut rig = Rig::new(1, "");
+    rig.start_relay("");
+    rig.desk.json(&format!("{OPEN} --rule slow --reference short --life 59min"));
+    assert!(rig.await_line("relay", "short reject: ").contains("before its tier's wait is over"));
+    let id = rig.desk.id(&format!("{OPEN} --rule slow --reference usual"));
+    let url = rig.desk.cluster().node(0).unwrap().http;
+    let view: serde_json::Value =
+        rig.desk.ok(&format!("curl -s {url}/v1/committees/v0/decisions/{id}")).parse().unwrap();
+    let [opened_ms, deadline_ms] =
+        ["opened_ms", "deadline_ms"].map(|it| view[it].as_u64().unwrap());
+    assert_eq!((deadline_ms - opened_ms + 1_800_000) / 3_600_000, 25);
+}

@@ -1,0 +1,102 @@
+//! Shows the gate every stop in a vault's history, since the fleet may lose a stop and the gate does not.
+//!
+//! The relay sees most stops as the end of a decision that it tracks. This finds the others, such as those from a
+//! time when it was down. It keeps its place only in memory, so no earlier relay can have hidden a stop from it.
+
+use crate::gate::ask;
+use crate::lane::Lane;
+use crate::relay::Event;
+use anyhow::{Result, bail};
+use quorate_gate_api::{Birth, Fate, Request, Verdict};
+use quorate_protocol::reply::{DecisionView, Outcome};
+use quorate_protocol::{Failure, GenerationId, Id, MAX_PAGE, Millis, Topic};
+use std::collections::BTreeSet;
+
+/// A decision can still open for so long after its time to submit, if some of its shard's clocks are behind.
+const MARGIN_MS: Millis = 60_000;
+
+/// How far a vault's history has been searched.
+#[derive(Default)]
+pub(crate) struct Search {
+    /// The gate's record and the shard's generation. The search begins again if either changes.
+    basis: Option<(Birth, Option<GenerationId>)>,
+    /// No decision can open any more whose id comes before this.
+    after: Option<Id>,
+    /// Those up to there that were still open.
+    open: BTreeSet<Id>,
+}
+
+impl Search {
+    /// Once this has returned, the gate has seen every stop from before it began.
+    pub async fn round(&mut self, lane: &Lane) -> Result<()> {
+        let (client, vault) = (&lane.relay.client, lane.account.vault);
+        let basis = Some((
+            lane.courier.standing().await?.birth,
+            client.committee(vault).await?.generation_id,
+        ));
+        if self.basis != basis {
+            *self = Self { basis, ..Self::default() };
+        }
+        if !self.open.is_empty() {
+            let pending = client.pending(Topic::Committee(vault)).await?.decisions;
+            for id in &self.open - &BTreeSet::from_iter(pending.iter().map(|it| it.id)) {
+                match client.decision(vault, id).await {
+                    Ok(view) if view.tally.outcome == Outcome::Open => continue,
+                    Err(Failure::Refused(_)) => {}
+                    view => show(lane, &view?).await?,
+                }
+                self.open.remove(&id);
+            }
+        }
+        let (mut after, mut began_ms) = (self.after, None);
+        loop {
+            let page = client.history(vault, after, MAX_PAGE).await?;
+            let began_ms = *began_ms.get_or_insert(page.dating.map_or(0, |it| it.now_ms));
+            for view in &page.decisions {
+                show(lane, view).await?;
+                if view.id.submit_by_ms() + MARGIN_MS < began_ms {
+                    self.open.extend((view.tally.outcome == Outcome::Open).then_some(view.id));
+                    self.after = Some(view.id);
+                }
+            }
+            after = page.next;
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// A stop after a restart of the shard reads `interrupted`.
+async fn show(lane: &Lane, view: &DecisionView) -> Result<()> {
+    let (relay, vault, id) = (&lane.relay, view.committee, view.id);
+    let may_be_stopped = view.stopper().is_some() || view.tally.outcome == Outcome::Interrupted;
+    let Some(reference) = view.reference.as_ref().filter(|_| may_be_stopped) else { return Ok(()) };
+    if ask!(relay.gate, Request::Find { vault, reference: reference.clone() }, Found).is_some() {
+        return Ok(());
+    }
+    let certificate = match relay.client.certificate(vault, id).await {
+        // Its signatures are past the retention, or lost.
+        Err(Failure::Refused(_)) => return Ok(()),
+        found => found?,
+    };
+    match lane.courier.act(vec![(certificate, None)], Vec::new()).await?.pop() {
+        Some(Verdict::Held(why)) => {
+            bail!("the gate has not taken in the end of decision {id}: {why}")
+        }
+        Some(Verdict::Sealed(fate)) => {
+            let Fate::Never { why, .. } = *fate else { return Ok(()) };
+            let (reference, why) = (view.reference.clone(), Some(why));
+            relay.host.event(&Event {
+                committee: vault,
+                id,
+                reference,
+                action: "never",
+                why,
+                transaction: None,
+            });
+        }
+        _ => {}
+    }
+    Ok(())
+}
