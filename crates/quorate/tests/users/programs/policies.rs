@@ -100,6 +100,26 @@ fn a_single_run_fetches_only_a_few_decisions_until_its_link_has_carried_some() {
 }
 
 #[test]
+fn a_silent_shard_keeps_a_single_run_from_no_other_shards_decisions() {
+    let desk = treasury(ONE_NODE);
+    let shard_of = |name: &str| name.parse::<quorate_protocol::Name>().unwrap().shard(2);
+    let mut names = (0..).map(|it| format!("calm{it}"));
+    let calm = names.find(|it| shard_of(it) != shard_of("treasury")).unwrap();
+    desk.json(&format!("quorate committee found {calm} bob.pub --threshold 1 -p bob"));
+    open_many(&desk, 20);
+    let id = desk.id(&format!("quorate decision open {calm} rent --life 1d -p bob"));
+    let passes = |it: &Request| match it {
+        Request::Certificate { committee, .. } => committee.to_string() != "treasury",
+        _ => true,
+    };
+    let _relay = serve_relay(&desk, "relay.toml", passes, |_| ());
+    let signer = "quorate signer -p bob --once --timeout 1h -c relay.toml -- echo approve";
+    let _signer = Running::start(&desk, signer);
+    let show = format!("quorate decision show {calm} {id}");
+    until("it is signed", || desk.json(&show)["outcome"] == "approved");
+}
+
+#[test]
 fn a_signer_rejects_nothing_in_a_freeze() {
     let desk = treasury(ONE_NODE);
     let id = desk.id(OPEN);
