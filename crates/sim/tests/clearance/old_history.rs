@@ -16,7 +16,8 @@ impl Story {
             script.start(&[node]);
             script.world.sleep(3000);
         }
-        script.order(0, fleet::Order::RaiseLevel { level: (from + 1).into() }).unwrap();
+        let level = script.world.scenario.newest_level(true).into();
+        script.order(0, fleet::Order::RaiseLevel { level }).unwrap();
     }
 
     /// Returns what holds the committee afterwards.

@@ -79,7 +79,7 @@ pub(in crate::state) fn asks_for_precheck(data: &[u8]) -> bool {
 /// Whether it says that it has signatures that every replica checks, which an
 /// [inspection](crate::state::inspection) can do.
 pub(in crate::state) fn asks_for_inspection(data: &[u8]) -> bool {
-    matches!(data, [8, body @ ..] if postcard::from_bytes(body) == Ok(INSPECTION))
+    matches!(data, [8..=FORMAT, body @ ..] if postcard::from_bytes(body) == Ok(INSPECTION))
 }
 
 /// An entry starts with this. Release 0.8.0 reads it as a range of earlier entries whose signatures it
