@@ -15,4 +15,4 @@
 | Have `fleet add` refuse while a newcomer is blank | It cannot see one that has yet to start |
 | Excuse blank newcomers while an intact majority of the old roster shows that no shard has begun to move to the new one | This is the likeliest cure. It changes the poll of the witnesses, and leaves a window between that step and the newcomers' catching up, unless the step waits for them too. It needs a model and a level |
 
-**Test.** The simulator's `open_bugs::fleet` has one that is expected to fail.
+**Test.** `users/short_of_nodes.rs` has one that is expected to fail.

@@ -74,3 +74,19 @@ fn no_removal_leaves_half_of_the_roster_written_off() {
     desk.json("quorate fleet remove 3-6 -k net/fleet/operator.key");
     desk.ok("quorate fleet status --healthy --wait 60s");
 }
+
+#[test]
+#[should_panic(expected = "open bug Z74")]
+fn a_power_cut_after_a_growth_stops_no_shard_although_the_new_disks_have_no_mark() {
+    let desk = crate::desk::Desk::with_cluster("--nodes 3 --shards 2 --threads 1", &["alice"]);
+    desk.ok("quorate cluster prepare --dir net --nodes 4 && rm net/nodes/[3-6]/data/new");
+    desk.ok("quorate fleet add net/joining.json -k net/fleet/operator.key --yes --timeout 60s");
+    // The founders have stored the order once they show its roster.
+    while !desk.run("sleep 0.1; quorate fleet status").1.contains("roster version 1") {}
+    for pid in desk.cluster().status().iter().filter_map(|it| it.pid) {
+        desk.ok(&format!("kill -KILL {pid}"));
+    }
+    desk.ok("quorate cluster down --dir net && quorate cluster start --dir net");
+    let (code, status) = desk.run("quorate fleet status --wait 15s");
+    assert_eq!(code, 0, "open bug Z74: {status}");
+}
