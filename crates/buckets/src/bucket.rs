@@ -3,7 +3,7 @@
 use crate::Store;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
 use object_store::{
@@ -76,8 +76,8 @@ impl Place {
             .with_bucket_name(bucket)
             .with_region(region)
             .with_http_connector(Connector(client.build()?))
-            // A pack is read back and compared, so a hash in its signature would only cost time.
-            .with_unsigned_payload(true)
+            // A bucket with Object Lock takes no object without a checksum.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_disable_bulk_delete(true)
             // One more try gets past a connection that the service has closed. The caller does the rest.
             .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() });

@@ -113,6 +113,9 @@ pub fn print(session: &Session, done: &Done) -> Result<()> {
         _ if done.first_opened().is_some() && done.outcome() == Some(Outcome::Withdrawn) => {
             "it was stopped"
         }
+        exit::UNKNOWN if done.first_opened().is_some() && done.votes.0.is_empty() => {
+            "it was opened before, and that decision could not be verified"
+        }
         exit::UNKNOWN => "part of this took effect, and the rest may have",
         _ => "only part of this took effect",
     };

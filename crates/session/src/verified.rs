@@ -6,15 +6,15 @@ mod portable;
 pub use ids::IdPrefix;
 pub use portable::Portable;
 
-use crate::error::{chain_error, is_unknown, unverified, usage};
+use crate::error::{Stop, chain_error, is_unknown, unverified, usage};
 use crate::session::Session;
 use crate::{Notice, Task};
 use anyhow::{Context, Result};
 use quorate_client::{ChainError, Committee, Error, Live, Permit, Place, VerifiedCertificate};
 use quorate_pins::{contradiction, epoch_in, last_epoch};
 use quorate_protocol::proof::Chain;
-use quorate_protocol::reply::{CommitteeView, ProposalView};
-use quorate_protocol::{Epoch, EpochNumber, Id, Name};
+use quorate_protocol::reply::{CommitteeView, Outcome, ProposalView};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Name, Refusal};
 use std::sync::Arc;
 
 /// Verifying more links than this takes long enough to tell the observer.
@@ -200,12 +200,33 @@ impl Session {
 
     /// A decision, with its payload and its votes so far.
     pub async fn decision(&self, committee: Name, id: Id) -> Result<VerifiedCertificate> {
-        let certificate = self.client()?.certificate(committee, id).await?;
+        let certificate = match self.client()?.certificate(committee, id).await {
+            Err(why @ Failure::Refused(Refusal::Interrupted)) => {
+                return Err(self.without_certificate(committee, id, why).await?);
+            }
+            found => found?,
+        };
         let pin = Committee::trusting(self.epoch(committee, certificate.epoch.number()).await?);
         let reader = self.client()?.reader();
         let verified = reader.check_certificate(&pin, id, certificate).await.map_err(read_error)?;
         self.remember_roster().await?;
         Ok(verified)
+    }
+
+    /// Explains a certificate that reads `interrupted`. The shard may have lost only the entries that make it up.
+    async fn without_certificate(
+        &self,
+        committee: Name,
+        id: Id,
+        why: Failure,
+    ) -> Result<anyhow::Error> {
+        Ok(match self.client()?.decision(committee, id).await?.tally.outcome {
+            Outcome::Interrupted => why.into(),
+            outcome => Stop::Incomplete(format!(
+                "the service says that its outcome is `{outcome}`, but has lost its payload or its signatures, so that cannot be verified"
+            ))
+            .into(),
+        })
     }
 
     /// A proposal and the epoch that it would replace. Its outcome and votes are the server's word.

@@ -25,6 +25,11 @@ impl Shelf {
         })
     }
 
+    /// Fails unless each store has its own label.
+    pub fn check_labels(&self) -> Result<(), Error> {
+        self.stores.iter().try_for_each(|(name, store)| self.check_label(*name, &**store, PATIENCE))
+    }
+
     pub(crate) fn check_label(
         &self,
         name: Name,

@@ -8,7 +8,7 @@ use super::contents::Contents;
 use super::folder::Folder;
 use super::lock_for_reading;
 use super::manifest::Manifest;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use quorate_buckets::ShelfFile;
 use quorate_core::BackedUp;
 use quorate_shelf::{Error, Shelf};
@@ -35,6 +35,15 @@ fn open(file: &ShelfFile, backup: &Path) -> Result<(Shelf, Vec<BackedUp>)> {
         terms.is_none_or(|it| it.key_hash == shelf.key_hash()),
         "the backup's shelf has another key"
     );
+    if let Some(lacking) =
+        terms.and_then(|it| it.stores.iter().find(|it| !shelf.names().any(|name| name == **it)))
+    {
+        bail!("the backup's shelf has a store `{lacking}`, which this file does not name");
+    }
+    // A wrong bucket says of every pack that it has none, and so that it is deleted.
+    if terms.is_some() {
+        shelf.check_labels()?;
+    }
     Ok((shelf, shards))
 }
 

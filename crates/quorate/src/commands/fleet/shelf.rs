@@ -58,7 +58,7 @@ pub enum Command {
         /// The oldest backup that you may still restore
         #[arg(long, value_name = "DIR")]
         backup: PathBuf,
-        /// Delete them, for good
+        /// Delete them; a bucket with versioning keeps their old versions
         #[arg(long)]
         delete: bool,
     },
@@ -129,7 +129,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                 let packs =
                     format!("{}: {}", count(found.packs, "expired pack"), HumanBytes(found.bytes));
                 if delete {
-                    format!("deleted {packs}")
+                    format!("deleted {packs}\na bucket with versioning frees no room until its own rules expire the old versions")
                 } else {
                     format!("--delete would delete {packs}")
                 }
