@@ -66,6 +66,8 @@ pub struct Health {
     pub entries_to_copy: BTreeMap<NodeId, u64>,
     /// Nodes with records that await repair.
     pub damaged: Vec<NodeId>,
+    /// Nodes that tell of lost history, or of trouble with the shelf. `held_back` has their words.
+    pub history_at_risk: Vec<NodeId>,
     /// Nodes with less free space than their reserve.
     pub disk_low: Vec<NodeId>,
     /// Nodes that do not find themselves in the roster under the key that they hold.
@@ -300,6 +302,7 @@ impl Health {
                 .filter(|(_, left)| *left > 0)
                 .collect(),
             damaged: reporting(|it| it.damaged > 0),
+            history_at_risk: reporting(NodeReport::has_history_at_risk),
             disk_low: reporting(|it| it.disk_low),
             not_in_roster: reporting(|it| it.not_in_roster),
             unvouched: fleet.unvouched.clone(),
@@ -328,6 +331,7 @@ impl Health {
             &health.down,
             &health.catching_up,
             &health.damaged,
+            &health.history_at_risk,
             &health.disk_low,
             &health.not_in_roster,
             &health.unvouched,

@@ -569,6 +569,17 @@ pub struct NodeReport {
     pub newest_level: u32,
 }
 
+impl NodeReport {
+    /// Begins each note in [`Self::held_back`] that tells of lost history.
+    pub const LOSS: &str = "lost history: ";
+
+    /// Whether it notes lost history, or trouble with the shelf.
+    pub fn has_history_at_risk(&self) -> bool {
+        let starts = [Self::LOSS, crate::fleet::ShelfTerms::NOTE];
+        self.held_back.iter().any(|note| starts.iter().any(|it| note.starts_with(it)))
+    }
+}
+
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NearLimit {

@@ -111,14 +111,18 @@ impl Shelf {
 
     /// The first pack that ends at `index` or later.
     pub fn find(&self, shard: ShardId, list: &List, index: u64) -> Result<Option<PackRef>, Error> {
-        let Some(mut pack) = reaching(list.roots(), index) else { return Ok(None) };
-        while pack.height > 0
-            && index < pack.first
-            && let Some(child) = reaching(&self.table(shard, &pack)?.children, index)
+        Ok(self.path(shard, list, index)?.pop())
+    }
+
+    /// The packs whose tables lead to the one that [`Self::find`] gives, and then that one.
+    pub fn path(&self, shard: ShardId, list: &List, index: u64) -> Result<Vec<PackRef>, Error> {
+        let mut path = Vec::from_iter(reaching(list.roots(), index));
+        while let Some(pack) = path.last().filter(|it| it.height > 0 && index < it.first)
+            && let Some(child) = reaching(&self.table(shard, pack)?.children, index)
         {
-            pack = child;
+            path.push(child);
         }
-        Ok(Some(pack))
+        Ok(path)
     }
 
     pub(crate) fn table(&self, shard: ShardId, pack: &PackRef) -> Result<Arc<Table>, Error> {

@@ -3,7 +3,12 @@
 use crate::stores::PATIENCE;
 use crate::{Error, List, Pack, PackRef, Shelf};
 use bytes::Bytes;
+use quorate_crypto::Hash;
 use quorate_protocol::{Name, ShardId};
+
+const RAISED: &[u8] = b"some copy was bad\n";
+const LOWERED: &[u8] = b"every copy was good\n";
+const MOST_FLAG_BYTES: u64 = 64;
 
 /// What the stores have of one pack.
 #[derive(Default)]
@@ -32,6 +37,39 @@ impl Shelf {
             }
         }
         found
+    }
+
+    /// Whether every store has the pack's table. That is far less to read than the pack.
+    pub fn is_everywhere(&self, shard: ShardId, pack: &PackRef) -> Result<bool, Error> {
+        self.check_labels()?;
+        self.stores.iter().try_fold(true, |so_far, (name, store)| {
+            let head = store.get(&self.name_of(shard, pack), 0..pack.table_bytes, PATIENCE);
+            let head = head.map_err(|why| Error::Failed(*name, why))?;
+            Ok(so_far && head.is_some_and(|it| Hash::of(&it) == pack.hash))
+        })
+    }
+
+    /// Whether some store says that the shard's packs are all to be checked.
+    pub fn is_flagged(&self, shard: ShardId) -> Result<bool, Error> {
+        self.stores.iter().try_fold(false, |so_far, (name, store)| {
+            let flag = store.get(&self.name_of_flag(shard), 0..MOST_FLAG_BYTES, PATIENCE);
+            let flag = flag.map_err(|why| Error::Failed(*name, why))?;
+            Ok(so_far || flag.is_some_and(|it| it != LOWERED))
+        })
+    }
+
+    /// Raises or lowers that flag. It is in the stores, so that it outlasts the node that has met a bad copy.
+    pub fn flag(&self, shard: ShardId, is_raised: bool) -> Result<(), Error> {
+        self.check_labels()?;
+        let text = Bytes::from_static(if is_raised { RAISED } else { LOWERED });
+        self.stores.iter().try_for_each(|(name, store)| {
+            let put = store.put(&self.name_of_flag(shard), text.clone(), PATIENCE);
+            put.map_err(|why| Error::Failed(*name, why))
+        })
+    }
+
+    fn name_of_flag(&self, shard: ShardId) -> String {
+        format!("{}/{shard}.flag", self.network)
     }
 
     /// Makes a pack again from its entries. One that has children needs its table from a store or the cache.

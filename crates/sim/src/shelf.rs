@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::{Order, ShelfTerms};
-use quorate_protocol::{Millis, Name};
+use quorate_protocol::{Millis, Name, ShardId};
 use quorate_shelf::{InMemory, Key, Objects, Shelf, Sizes};
 use std::io;
 use std::ops::Range;
@@ -73,6 +73,17 @@ impl Stores {
             expired.len()
         };
         led.map(prune).sum()
+    }
+
+    /// Takes from both stores each pack of the shard that begins at `from` or later and lists no other. Counts them.
+    pub fn lose_leaves(&self, world: &crate::World, shard: ShardId, from: u64) -> usize {
+        let mut led = world.ids().filter_map(|id| world.core(id)).flat_map(|it| it.shelves_led());
+        let Some((_, shelving)) = led.find(|it| it.0 == shard) else { return 0 };
+        let shelf = self.shelf(&Arc::default());
+        let find = |from| shelf.find(shard, &shelving.list, from).ok().flatten();
+        let packs = std::iter::successors(find(from), |it| find(it.last + 1));
+        let leaves = packs.filter(|it| it.first >= from && it.height == 0);
+        leaves.filter(|it| shelf.delete(shard, it).is_ok()).count()
     }
 
     pub(crate) fn shelf(&self, answers: &Arc<Mutex<Answers>>) -> Shelf {

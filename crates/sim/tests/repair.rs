@@ -657,6 +657,7 @@ fn a_leader_whose_base_is_past_repair_still_refills_a_follower() {
     store.trim(0, u64::MAX).unwrap();
     store.flush().unwrap();
     assert!(store.base(0).is_some());
+    aged.approved.clear();
     aged.script.start(&[leader]);
     aged.script.world.sleep(10_000);
     (0..60).for_each(|_| aged.decide());
@@ -671,7 +672,7 @@ fn a_leader_whose_base_is_past_repair_still_refills_a_follower() {
     assert!(aged.script.world.metrics(wiped).unwrap().ready);
     // Only the scrubber reads it now.
     aged.script.world.sleep(30_000);
-    assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (0, vec![leader]));
+    assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (0, vec![]));
     aged.assert_all_reads();
 }
 
@@ -866,7 +867,7 @@ fn a_peers_file_in_place_of_a_nodes_own_is_repaired() {
 
 /// Each replica trims by itself, and once the retention is lifted it keeps no other old checkpoint.
 #[test]
-fn a_damaged_base_that_no_peer_keeps_is_replaced_by_their_history() {
+fn a_damaged_base_that_no_peer_keeps_costs_no_entry() {
     let mut scenario = Scenario { retention_ms: Some(16_000), ..Scenario::calm(5, 5, 1) };
     (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (100, 200);
     let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
@@ -902,8 +903,10 @@ fn a_damaged_base_that_no_peer_keeps_is_replaced_by_their_history() {
     aged.script.start(&[4]);
     aged.wait_for_the_scrubber();
     assert!(aged.script.world.metrics(4).unwrap().ready);
-    assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![4]));
-    assert!(open_copy(&aged.disk(4), "log").base(0).is_some_and(|it| it.index < base));
+    assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![]));
+    let store = open_copy(&aged.disk(4), "log");
+    assert_eq!(store.first_index(0), base + 1);
+    assert!((base + 1..=store.last_index(0)).all(|index| store.entry(0, index).is_ok()));
     aged.assert_all_reads();
     aged.assert_disks_are_sound();
 }

@@ -59,6 +59,8 @@ pub enum Change {
     Roll(RollFile),
     /// Notes that the archive may reach back before the base. Only level 8 writes it.
     Shelve(Shelved),
+    /// Makes a [hollow](CheckpointFile::is_hollow) checkpoint the base. Only level 9 writes it.
+    BeginAfter(CheckpointFile),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,6 +78,11 @@ impl CheckpointFile {
 
     pub fn is_dated(&self) -> bool {
         self.time_ms != Self::UNDATED
+    }
+
+    /// Whether it has no state, and only says where a log begins. The newest checkpoint is never hollow.
+    pub fn is_hollow(&self) -> bool {
+        self.size == 0
     }
 }
 
@@ -455,6 +462,14 @@ impl Catalog {
                     group.release_segments_before(first_segment, &mut self.released);
                     group.forgo_history_before_base(&mut self.released);
                 }
+            }
+            Change::BeginAfter(base) => {
+                let older = group.checkpoints.partition_point(|file| file.index <= base.index);
+                require(older < group.checkpoints.len(), "no checkpoint would have a state")?;
+                require(base.index >= group.first_index(), "the log would begin earlier")?;
+                release_checkpoints(&mut self.released, group.checkpoints.drain(..older));
+                release_checkpoints(&mut self.released, group.base.replace(base));
+                group.forgo_history_before_base(&mut self.released);
             }
             Change::InstallBase(base) => {
                 require(base.index < MAX_INDEX, "the index is too large")?;

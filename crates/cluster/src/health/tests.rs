@@ -409,3 +409,14 @@ fn the_remedy_gives_nothing_up_while_a_milder_step_may_do() {
     let are_empty = |it: &mut FleetView| it.reports[..3].iter_mut().for_each(|it| it.blank = true);
     assert_eq!(remedy_after(&[4], are_empty), Remedy::MountDisks { nodes: vec![0, 1, 2] });
 }
+
+#[test]
+fn lost_history_and_trouble_with_the_shelf_need_attention_and_slowness_does_not() {
+    let noting = |note: String| health_after(|it| it.reports[2].held_back.push(note));
+    assert!(noting("it is overloaded, and turns opens away".into()).healthy);
+    for start in [NodeReport::LOSS, quorate_protocol::fleet::ShelfTerms::NOTE] {
+        let health = noting(format!("{start}something"));
+        assert_eq!((health.healthy, &health.history_at_risk[..]), (false, &[2][..]));
+        assert_eq!(health.check_ready(&ALL), Ok(()));
+    }
+}

@@ -1,7 +1,7 @@
 //! How a follower that is short of space gets some back, without first having to write more.
 //!
 //! A replica normally trims as it applies the entries that say so. One that is far behind, or has reached
-//! its [headroom](crate::headroom), may never get that far. So its leader tells it what has expired.
+//! its [headroom](crate::headroom), may never get that far. So its leader tells it what has expired, or has moved to the shelf.
 //! And it tells its leader what it has no room for, since nothing expires once a quorum is full.
 
 use super::Core;
@@ -13,12 +13,18 @@ use crate::shard::{Group, Shard, Shards, drop_expired_log};
 use crate::stop::unless_damaged;
 use quorate_consensus::Entry;
 use quorate_consensus::message::{Body, Content};
+use quorate_planted::planted;
 use quorate_protocol::NodeId;
 use quorate_shard::Shortage;
 use std::collections::BTreeSet;
 
 pub(super) fn tell_what_has_expired(host: &mut Host, shards: &Shards) {
-    for shard in shards.values().filter(|it| it.serves() && it.state().forgotten_before() > 0) {
+    let has_dropped = |it: &Shard| {
+        let has_shelved = it.state().shelving().list.packs() > 0;
+        it.state().forgotten_before() > 0
+            || has_shelved && !planted!("full-follower-ignores-the-shelf")
+    };
+    for shard in shards.values().filter(|it| it.serves() && has_dropped(it)) {
         let (group, store) = (shard.group(), &host.disk.store);
         let stamps_before = shard.state().forgotten_before();
         // What it has yet to copy, or has lost, has not expired.

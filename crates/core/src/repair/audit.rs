@@ -150,7 +150,7 @@ impl Audits {
             } else if scan.next < until {
                 let want = Want::AnyOf { from: scan.next, until };
                 let loan = store.lend_for_audit(id, want.entries());
-                let tag = LoanTag { group, want, has_trimmed: false, checkpointed: 0 };
+                let tag = LoanTag { group, want, trimmed_before: 0, checkpointed: 0 };
                 host.io.outbox.output.jobs.push(Job::of_loan(host.id(), tag, loan));
                 self.reading = Some(Some(group));
                 return;

@@ -15,7 +15,15 @@ pub(crate) struct Replay {
 impl Replay {
     /// Starts from the newest state that the store can read at or before `index`.
     pub fn new(host: &Host, group: Group, index: Index) -> Result<Self, Stop> {
-        let checkpoint = host.disk.store.checkpoint_up_to(group.id(), index)?;
+        let (store, id) = (&host.disk.store, group.id());
+        let checkpoint = store.checkpoint_up_to(id, index)?;
+        if let Some(hollow) = checkpoint.as_ref().filter(|it| it.bytes.is_empty()) {
+            if hollow.index >= store.first_index(id) {
+                return Self::new(host, group, hollow.index - 1);
+            }
+            let (path, problem) = (crate::LOG_DIR.into(), "the base has no state".into());
+            return Err(quorate_store::Error::Damaged { path, problem }.into());
+        }
         let bytes = checkpoint.as_ref().map(|checkpoint| &checkpoint.bytes[..]);
         Ok(Self { state: quorate_shard::Replay::new(&host.shard_settings, group, bytes)? })
     }

@@ -54,6 +54,9 @@ pub mod since {
     /// The fleet committee may order that old log entries move to a shelf.
     pub const SHELF: Level = 8;
 
+    /// A log may begin after a checkpoint that has no state, and replicas tell each other where theirs begin.
+    pub const HOLLOW_BASES: Level = 9;
+
     /// The fleet committee may name the zones that lead.
     pub const LEADING_ZONES: Level = 8;
 

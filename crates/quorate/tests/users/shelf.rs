@@ -79,10 +79,14 @@ fn live_with_a_shelf(desk: &Desk, first: &str) {
     );
 
     desk.ok("quorate fleet backup --out backup --timeout 60s && quorate fleet shelf verify --backup backup");
+    desk.write("one.toml", format!("key_file = 'shelf.key'\n{first}"));
+    desk.exits(1, "quorate fleet shelf verify --shelf one.toml --backup backup", "a store `b`");
     desk.ok("rm -r b/*");
     restart(desk);
     certify("");
     desk.exits(1, "quorate fleet shelf verify --backup backup", "has no label");
+    desk.exits(1, "quorate fleet shelf prune --backup backup --delete", "has no label");
+    while !desk.ok("quorate fleet status --timeout 60s").contains("history lost or at risk") {}
     desk.ok("quorate fleet shelf label --timeout 60s");
     work_until(desk, || desk.run("quorate fleet shelf verify --backup backup").0 == 0);
 
@@ -106,6 +110,7 @@ fn live_with_a_shelf(desk: &Desk, first: &str) {
     });
     assert_eq!(prune(""), prune("--delete"));
     assert_eq!(prune(""), 0);
+    assert!(desk.ok("quorate fleet shelf prune --backup backup --delete").contains("old versions"));
     desk.ok("quorate fleet shelf verify --backup backup");
 }
 
@@ -114,6 +119,33 @@ fn old_certificates_come_from_two_directories() {
     let desk = treasury("--nodes 3 --shards 2");
     desk.ok("mkdir a");
     live_with_a_shelf(&desk, &directory("a"));
+}
+
+#[test]
+fn commands_give_the_outcome_of_an_approval_whose_pack_is_lost() {
+    let desk = treasury("--nodes 1 --shards 1");
+    desk.write("large", [b'x'; 120_000]);
+    desk.write(
+        "shelf.toml",
+        format!("key_file = 'shelf.key'\n{}{}", directory("a"), directory("b")),
+    );
+    desk.ok("mkdir a b && quorate fleet shelf new-key --out shelf.key");
+    desk.ok("sed -i \"1i shelf_file = '../../../shelf.toml'\" net/nodes/*/node.toml");
+    restart(&desk);
+    desk.ok(&format!("quorate fleet shelf order --window 2s {AS_FLEET}"));
+    let open = "quorate decision open treasury pay --reference 17 --approve -k alice.key -k bob.key -y --timeout 60s";
+    let id = desk.json(open)["id"].as_str().unwrap().to_owned();
+    let show = format!("quorate decision show treasury {id} --timeout 60s");
+    work_until(&desk, || {
+        desk.ok(&show);
+        total(&desk, "quorate_shelf_fetches") > 0.0
+    });
+    desk.ok("quorate cluster down --dir net && rm a/*/0/* b/*/0/* && quorate cluster up --dir net");
+    desk.exits(6, &show, "its outcome is `approved`, but has lost its payload");
+    desk.exits(6, open, "it was opened before");
+    let status = "quorate fleet status --healthy --timeout 60s";
+    while !desk.run(status).1.contains("a store lacks the pack") {}
+    desk.exits(6, status, "NEEDS ATTENTION");
 }
 
 struct Server(Child);

@@ -228,6 +228,10 @@ impl<A: ArchiveReader> ArchiveReader for Visible<'_, A> {
         self.0.has_foreign_entry(index)
     }
 
+    fn halts(&self, opened_at: LogIndex) -> Option<&super::HaltsIn> {
+        self.0.halts(opened_at)
+    }
+
     fn confirm_batch(&self, index: LogIndex, hash: u64) -> Result<(), Failure> {
         self.0.confirm_batch(index, hash)
     }

@@ -97,6 +97,10 @@ pub trait ArchiveReader {
     /// Reports an entry of an earlier release that lacks a valid signature which a decision places
     /// there, and gives what to answer. Another replica may have the true entry.
     fn has_foreign_entry(&self, index: LogIndex) -> Failure;
+    /// Where to keep what has been collected of a decision that opened in this entry, if that is on the shelf alone.
+    fn halts(&self, _opened_at: LogIndex) -> Option<&super::HaltsIn> {
+        None
+    }
     /// Fails unless the other replicas have been asked for this entry, and none has a batch with another XXH3.
     fn confirm_batch(&self, _index: LogIndex, _hash: u64) -> Result<(), Failure> {
         Ok(())

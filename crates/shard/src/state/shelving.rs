@@ -7,6 +7,7 @@
 //! entries, long before the retention ends. So each pack brings a [`Mark`] of one, and a few are kept here.
 
 use super::{LogIndex, ShardState};
+use quorate_planted::planted;
 use quorate_protocol::Millis;
 use quorate_shelf::{List, PackRef};
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,21 @@ pub struct Shelving {
     /// No earlier entry is needed any more. It trails `expired` by one mark, since an archive file that
     /// reaches across a mark stays until the next.
     pub kept_from: LogIndex,
+}
+
+impl Shelving {
+    /// The entries that are in packs, and that the retention has not passed.
+    pub fn needed(&self) -> std::ops::Range<LogIndex> {
+        let packed = self.list.unbroken();
+        packed.start.max(self.kept_from).min(packed.end)..packed.end
+    }
+
+    /// The entries before this one have expired, if a whole log begins at `first`. It has shelved the others.
+    pub fn expired_before(&self, first: LogIndex) -> LogIndex {
+        let needed = self.needed();
+        let may_be_shelved = first <= needed.end && !planted!("shelved-passes-for-expired");
+        if may_be_shelved { first.min(needed.start) } else { first }
+    }
 }
 
 impl ShardState {

@@ -2,12 +2,20 @@
 //!
 //! The checker allows nothing for any of that. In the end the sound store is emptied too, once the nodes have
 //! mended the other, and every certificate is asked for again.
+//!
+//! In some seeds both stores also lose young packs, while the nodes rot. Each record then still has a good copy
+//! somewhere, so a certificate that the checker misses shows that the last one was deleted.
 
 use super::{PATIENCE_MS, Run};
+use crate::faults::{inspect, smash};
 use crate::{Stores, pick};
 use bytes::Bytes;
+use quorate_core::LOG_DIR;
+use quorate_protocol::ShardId;
+use quorate_store::Scrub;
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use strum::VariantArray;
 
@@ -21,7 +29,66 @@ enum Mishap {
     Mended,
 }
 
+/// How long each shard's longest log was at recent moments.
+pub(super) type Growth = BTreeMap<ShardId, VecDeque<(u64, u64)>>;
+
 impl Run {
+    /// Only a pack that is well within the window is lost, since no node can have begun to drop that.
+    fn lose_young_packs(&mut self) {
+        let (Some(growth), world) = (&mut self.growth, &mut self.world) else { return };
+        let (now, window_ms) = (world.now(), world.scenario.shelf_window_ms.unwrap_or(0));
+        for shard in 0..world.scenario.shards {
+            let replicas = world.ids().filter_map(|id| world.core(id)).flat_map(|it| it.replicas());
+            let last = replicas.filter(|it| it.0 == shard).map(|it| it.1.last_index()).max();
+            let lengths = growth.entry(shard).or_default();
+            lengths.push_back((now, last.unwrap_or(0).max(lengths.back().map_or(0, |it| it.1))));
+            while lengths.pop_front_if(|(at, _)| *at + window_ms / 2 < now).is_some() {}
+            if world.rng.random_bool(0.02) {
+                let lost = world.stores.lose_leaves(world, shard, lengths[0].1 + 1);
+                self.load.client.summary.add("shelf", "lost_in_both", lost as u64);
+            }
+        }
+    }
+
+    /// While the stores are down, every node's oldest checkpoints are damaged, and so is an entry that has a pack.
+    pub(super) fn prove_last_copies(&mut self) {
+        self.await_health();
+        let (world, summary) = (&mut self.world, &mut self.load.client.summary);
+        world.stores.both.iter().for_each(|it| it.is_down.store(true, Relaxed));
+        let led = world.ids().filter_map(|id| world.core(id)).flat_map(|it| it.shelves_led());
+        let packed = BTreeMap::from_iter(led.map(|(shard, it)| (u64::from(shard), it.needed())));
+        for id in world.ids().filter(|id| world.is_up(*id)) {
+            let disk = &world.machines[id as usize].disk;
+            let Some(store) = inspect(disk, LOG_DIR) else { continue };
+            for (&group, packed) in &packed {
+                let newest = store.stored_checkpoint_index(group).unwrap_or(0);
+                let base = store.checkpoint_up_to(group, 0).ok().flatten();
+                let base = base.filter(|it| it.index < newest);
+                let has_base = base.is_some_and(|it| smash(disk, ".checkpoint", &it.bytes));
+                let last = packed.clone().next_back().filter(|index| *index <= newest);
+                let entry = last.and_then(|index| store.entry(group, index).ok());
+                let has_entry = entry.is_some_and(|it| smash(disk, ".log", &it));
+                summary.add("shelf", "smashed_bases", has_base.into());
+                summary.add("shelf", "smashed_entries", has_entry.into());
+            }
+        }
+        let until = world.now() + Scrub::default().every_ms + 20_000;
+        while world.now() < until {
+            world.sleep(200);
+            let mut metrics = world.ids().filter_map(|id| world.metrics(id));
+            assert!(
+                metrics.all(|it| it.entries_to_copy == 0),
+                "damage has cost a node its history"
+            );
+        }
+        self.mend_shelf();
+        self.await_health();
+        // Nothing was asked meanwhile.
+        self.load.client.served_at.values_mut().for_each(|at| *at = self.world.now());
+        self.prove_memory();
+        self.await_repairs();
+    }
+
     pub(super) fn order_shelf(&mut self) {
         if let Some(window_ms) = self.world.scenario.shelf_window_ms {
             let order = Stores::order(self.load.orders.roster.version(), window_ms);
@@ -30,6 +97,7 @@ impl Run {
     }
 
     pub(super) fn tend_shelf(&mut self) {
+        self.lose_young_packs();
         let world = &mut self.world;
         if world.scenario.shelf_window_ms.is_none() || !world.rng.random_bool(0.02) {
             return;

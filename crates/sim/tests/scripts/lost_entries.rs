@@ -69,6 +69,15 @@ fn feed(script: &mut Script) -> (Vec<Ending>, Vec<GapCause>) {
     }
 }
 
+#[test]
+fn the_status_tells_of_an_entry_with_no_good_copy() {
+    let mut script = archiving();
+    let [item] = archived(&mut script);
+    (0..3).for_each(|node| spoil_approval(&mut script, node, &item));
+    scrub(&mut script);
+    assert!(script.fleet(0).reports.iter().all(|it| it.damaged == 0 && it.has_history_at_risk()));
+}
+
 fn awaiting_repair(script: &mut Script) -> Vec<NodeId> {
     script.world.sleep(500);
     script.fleet(0).reports.iter().filter(|it| it.damaged > 0).map(|it| it.node).collect()

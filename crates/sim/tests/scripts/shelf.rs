@@ -1,5 +1,8 @@
 //! Old entries move to the shelf, and nothing that was confirmed is lost on the way.
 
+mod last_copies;
+mod stalls;
+
 use crate::backups::restore;
 use crate::items::{FIVE, Item};
 use crate::script::Script;

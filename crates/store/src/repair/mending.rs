@@ -90,7 +90,8 @@ impl CheckpointRepair {
 
     fn take_chunk(&mut self, at: u64, edition: u64, size: u64, bytes: Bytes) -> bool {
         let part = checkpoint::part(size, at);
-        if bytes.len() as u64 != part.end - part.start {
+        // A lender's hollow base is no copy of a state.
+        if bytes.len() as u64 != part.end - part.start || size == 0 && !self.file.is_hollow() {
             return false;
         }
         match &mut self.stage {

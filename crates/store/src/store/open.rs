@@ -151,7 +151,7 @@ impl Store {
                 let name = FileName::Checkpoint(file.number);
                 if self.dir.mark_of(name).is_none()
                     || unless_damaged(read_checkpoint(&self.dir, file))?
-                        .is_none_or(|it| is_own(id, &it))
+                        .is_none_or(|it| file.is_hollow() || is_own(id, &it))
                 {
                     continue;
                 }

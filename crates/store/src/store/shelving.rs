@@ -26,8 +26,26 @@ impl Store {
         self.group(id)?.shelved
     }
 
+    /// The last entry that [`Store::shelve`] would drop if all up to `end` were elsewhere.
+    pub fn shelvable_through(&self, id: GroupId, end: u64, before_time_ms: u64) -> Option<u64> {
+        let group = self.group(id).filter(|_| self.is_whole(id) && !self.withholds(id))?;
+        let cut = group.checkpoints.iter().rfind(|it| it.time_ms < before_time_ms)?;
+        let is_elsewhere = |index| index < end || planted!("shelving-outruns-the-packs");
+        let may_go =
+            |index| is_elsewhere(index) && index < cut.oldest_needed_index.min(cut.index + 1);
+        group.checkpoints.iter().map(|it| it.index).rfind(|index| may_go(*index))
+    }
+
+    /// The time between the first and the last checkpoint that the group keeps after its base.
+    pub fn span_of_log_ms(&self, id: GroupId) -> u64 {
+        let kept = self.group(id).into_iter().flat_map(|it| &it.checkpoints);
+        let mut times = kept.filter(|it| it.is_dated()).map(|it| it.time_ms);
+        times.next().zip(times.next_back()).map_or(0, |(first, last)| last.saturating_sub(first))
+    }
+
     /// Stages the removal of entries that are among `elsewhere`, and that no checkpoint from
-    /// `before_time_ms` on needs. `was_trimmed` says whether a trim may ever have dropped a run.
+    /// `before_time_ms` on needs. `was_trimmed` says whether a trim may ever have dropped a run. If so,
+    /// the entries before `elsewhere` have expired.
     ///
     /// It does nothing while the group lacks some history, or a checkpoint of it is being written.
     pub fn shelve(
@@ -38,16 +56,13 @@ impl Store {
         was_trimmed: bool,
     ) -> Result<(), Error> {
         let group = self.group_to_trim(id).filter(|_| self.is_whole(id) && !self.withholds(id));
-        let Some(group) = group.filter(|it| elsewhere.start <= it.first_index()) else {
+        let has_expired = was_trimmed && !planted!("expired-entries-hold-up-the-shelf");
+        let Some(group) = group.filter(|it| has_expired || elsewhere.start <= it.first_index())
+        else {
             return Ok(());
         };
-        let Some(cut) = group.checkpoints.iter().rfind(|it| it.time_ms < before_time_ms) else {
-            return Ok(());
-        };
-        let is_elsewhere = |index| index < elsewhere.end || planted!("shelving-outruns-the-packs");
-        let may_go =
-            |index| is_elsewhere(index) && index < cut.oldest_needed_index.min(cut.index + 1);
-        if let Some(base) = self.new_base(id, may_go)? {
+        let through = self.shelvable_through(id, elsewhere.end, before_time_ms);
+        if let Some(base) = self.new_base(id, |index| Some(index) <= through)? {
             let is_untouched = group.base.is_none() && !was_trimmed;
             let has_every_run = group.shelved.map_or(is_untouched, |it| it.has_every_run);
             let empty_through = self.archive_empty_through(id);

@@ -6,11 +6,17 @@
 //!    same bytes in every store (`work`). The leader then logs [`Shelved`](quorate_shard::state::Shelved).
 //! 3. A replica drops those entries once a checkpoint on its own disk lists the pack, and the window has passed.
 //!    So no crash or rollback leaves a disk that lacks entries and does not know where they are.
+//!    It first reads those packs from every store once more (`looks`).
 //! 4. A request that needs such an entry waits here for it, and is then run again (`reads`).
 //! 5. The leader keeps reading the packs, and mends a bad copy (`scrub`).
+//! 6. A damaged entry that no peer has is taken from its pack (`loans`).
 //!
 //! Only jobs on the shelf's own lanes ever wait for a store. Nothing else in the node waits for those.
 
+mod loans;
+mod looks;
+mod mending;
+mod notes;
 mod old;
 mod reads;
 mod round;
@@ -26,10 +32,7 @@ use crate::Stop;
 use crate::host::Host;
 use crate::stop::unless_damaged;
 use quorate_consensus::Index;
-use quorate_protocol::{
-    Request,
-    fleet::{Order, ShelfTerms},
-};
+use quorate_protocol::{Request, fleet::Order};
 use quorate_shard::state::Mark;
 use quorate_shelf::{Error, Shelf};
 use std::ops::Range;
@@ -37,7 +40,6 @@ use std::sync::Arc;
 
 /// How long a failure is shown in the node's status. Whatever failed is tried again sooner than this.
 const TROUBLE_SHOWN_MS: u64 = 15_000;
-const LAG_SHOWN_MS: u64 = 60_000;
 
 /// What the node has and knows of the shelf.
 #[derive(Default)]
@@ -46,6 +48,7 @@ pub(crate) struct NodeShelf {
     pub shelf: Option<Arc<Shelf>>,
     pub counts: Counts,
     packing_jobs: usize,
+    looking_jobs: usize,
     scrub_turns: scrub::Turns,
     readers: reads::Readers,
     /// The last failure, and when it came.
@@ -57,6 +60,7 @@ pub(crate) struct NodeShelf {
 pub(crate) struct Counts {
     pub failures: u64,
     pub fetches: u64,
+    looks: u64,
     pub scrubbed_bytes: u64,
     pub mended: u64,
     pub lost: u64,
@@ -72,6 +76,9 @@ pub(super) struct ReplicaShelf {
     rounds: round::Rounds,
     duty: round::Duty,
     scrubber: scrub::Scrubber,
+    loans: loans::Loans,
+    looks: looks::Looks,
+    overrun: Option<notes::Overrun>,
 }
 
 /// What a shard's state allows its store to drop.
@@ -121,24 +128,6 @@ impl Host {
     pub fn lacks_shelf(&self) -> bool {
         self.witness.roster().shelf().is_some() && self.ordered_shelf().is_none()
     }
-
-    /// What its operator should know, if anything.
-    pub fn trouble_with_shelf(&self, shards: &Shards) -> Option<String> {
-        let unconfigured = "its `shelf_file` lacks the fleet's key or one of the stores";
-        let failure =
-            self.shelf.trouble.as_ref().filter(|(_, at)| self.clock() < at + TROUBLE_SHOWN_MS);
-        let lags = shards.iter().map(|(id, it)| (it.shelf_lag_ms(self), id));
-        let lag = lags.max().filter(|(lag_ms, _)| *lag_ms >= LAG_SHOWN_MS);
-        let notes = [
-            self.lacks_shelf().then(|| unconfigured.into()),
-            failure.map(|(shown, _)| shown.clone()),
-            lag.map(|(lag_ms, shard)| {
-                format!("a pack of shard {shard} has been due for {} s", lag_ms / 1000)
-            }),
-        ];
-        let notes = Vec::from_iter(notes.into_iter().flatten());
-        (!notes.is_empty()).then(|| ShelfTerms::NOTE.to_owned() + &notes.join(", and "))
-    }
 }
 
 impl Shard {
@@ -158,7 +147,7 @@ impl Shard {
             Reach { packed: state.shelving().list.unbroken(), expired: state.shelving().expired };
         // A peer's checkpoint has then replaced the log, which may have been of another life.
         if !host.disk.store.is_durably_whole(id) || own.saved.packed.end > reach.packed.end {
-            (own.saved, own.unsaved) = Default::default();
+            (own.saved, own.unsaved, own.looks, own.overrun) = Default::default();
             return Ok(());
         }
         let stored = host.disk.store.stored_checkpoint_index(id).unwrap_or(0);
@@ -168,6 +157,7 @@ impl Shard {
             own.saved = reach;
         }
         if self.replica.is_refilling_a_follower(&host.context()) {
+            own.looks = Default::default();
             return Ok(());
         }
         if let Some(Mark { index, stamp, .. }) = own.saved.expired {
@@ -176,9 +166,13 @@ impl Shard {
         let Some(terms) = host.witness.roster().shelf().filter(|_| !host.lacks_shelf()) else {
             return Ok(());
         };
-        let before = state.age_ms().saturating_sub(terms.window_ms);
+        let (window_ms, packed) = (terms.window_ms, own.saved.packed.clone());
+        let before = state.age_ms().saturating_sub(window_ms);
         let was_trimmed = state.forgotten_before() > 0;
-        let shelved = host.disk.store.shelve(id, own.saved.packed.clone(), before, was_trimmed);
+        self.note_overrun(host, window_ms, before);
+        let due = host.disk.store.shelvable_through(id, packed.end, before);
+        let end = packed.end.min(self.look_before_dropping(host, due) + 1);
+        let shelved = host.disk.store.shelve(id, packed.start..end, before, was_trimmed);
         unless_damaged(shelved.map_err(Stop::from)).map(drop)
     }
 
@@ -207,23 +201,50 @@ pub(crate) fn orders_shelf(request: &Request) -> bool {
 pub(crate) fn finish_shelf_job(host: &mut Host, shards: &mut Shards, done: ShelfDone) {
     let ShelfDone { group, instance, failure, outcome } = done;
     failure.iter().for_each(|error| host.shelf.note_failure(host.now.monotonic_ms, error));
-    let shard = shards.get_mut(&group.shard).filter(|it| it.instance == instance);
+    let (now, mut shard) =
+        (host.clock(), shards.get_mut(&group.shard).filter(|it| it.group() == group));
+    if let (Some(Error::Lost(pack)), Some(shard)) = (&failure, &mut shard) {
+        shard.shelf.scrubber.note_missing(pack.first);
+    }
+    let shard = shard.filter(|it| it.instance == instance);
     match outcome {
         work::Outcome::Packed { asker, ask, pack } => {
             host.shelf.packing_jobs -= 1;
             shard.into_iter().for_each(|it| it.finish_duty(host, asker, ask, pack));
         }
-        work::Outcome::Scrubbed(step) => {
-            host.shelf.counts.scrubbed_bytes += step.bytes;
-            host.shelf.counts.mended += step.mended;
-            let (now, mut scrubber) = (host.clock(), shard.map(|it| &mut it.shelf.scrubber));
-            scrubber.iter_mut().for_each(|it| it.finish(now, &step));
+        work::Outcome::Scrubbed(step, tally) => {
+            let mut scrubber = shard.map(|it| &mut it.shelf.scrubber);
+            scrubber.iter_mut().for_each(|it| it.finish(now, &step, tally.mended > 0));
             let hurries = scrubber.is_some_and(|it| it.is_hurrying());
-            host.shelf.scrub_turns.finish(now, if hurries { 0 } else { step.bytes });
+            host.shelf.scrub_turns.finish(now, if hurries { 0 } else { tally.bytes });
+            count(host, shards, &tally);
+        }
+        work::Outcome::Glanced(glance) => {
+            host.shelf.scrub_turns.finish_glance(now);
+            shard.into_iter().for_each(|it| it.shelf.scrubber.finish_glance(now, glance));
+        }
+        work::Outcome::Looked { number, seen_through, tally } => {
+            host.shelf.looking_jobs -= 1;
+            if let Some(shard) = shard {
+                shard.shelf.looks.finish(now, number, seen_through, failure.is_some());
+            }
+            count(host, shards, &tally);
         }
         work::Outcome::Confirmed(through) => {
             shard.into_iter().for_each(|it| it.shelf.rounds.old.finish(through))
         }
+        work::Outcome::Lent(lent) => {
+            shard.into_iter().for_each(|it| it.finish_loan(host, lent.clone(), failure.is_some()))
+        }
         work::Outcome::Fetched { reader, may_go_on } => reads::finish(host, reader, may_go_on),
+    }
+}
+
+fn count(host: &mut Host, shards: &mut Shards, tally: &mending::Tally) {
+    host.shelf.counts.scrubbed_bytes += tally.bytes;
+    host.shelf.counts.mended += tally.mended;
+    // A store that has lost this shard's packs may have lost the others' too.
+    if tally.mended > 0 {
+        shards.values_mut().for_each(|it| it.shelf.scrubber.hasten(host.clock()));
     }
 }

@@ -1,7 +1,8 @@
 //! Requests that need an entry from the shelf.
 //!
 //! A lookup asks only the shelf's cache, so a slow store holds up no other read and makes no node look slow.
-//! If the cache lacks the entry, the request waits here while a job fetches it, and then starts again.
+//! If the cache lacks the entry, the request waits here while a job fetches it, and then starts again. What it
+//! has collected of a certificate is [kept](Halts) meanwhile.
 
 use super::work::{ShelfJob, Work};
 use crate::host::{Host, Pending};
@@ -10,7 +11,7 @@ use crate::{Job, Lane};
 use bytes::Bytes;
 use quorate_consensus::Index;
 use quorate_protocol::{Failure, Refusal, Unknown};
-use quorate_shard::state::Shelving;
+use quorate_shard::state::{Halts, HaltsIn, ShardState};
 use quorate_shelf::{Cached, List, Shelf};
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ pub(super) struct Readers {
     /// fetch goes on.
     waiting: BTreeMap<u64, Option<Pending>>,
     forgets_at: u64,
+    halts: Halts,
 }
 
 /// One shard's part of the shelf, as a lookup sees it.
@@ -36,25 +38,30 @@ pub(crate) struct View {
     has_all_stores: bool,
     list: Arc<List>,
     kept_from: Index,
+    pub halts: HaltsIn,
     /// The entry that the cache has last lacked.
     pub missed: Cell<Option<Index>>,
 }
 
 impl View {
     /// The shard's part of the shelf, or `None` if the shard has no pack.
-    pub fn of(host: &Host, shelving: &Shelving) -> Option<Self> {
+    pub fn of(host: &Host, state: &ShardState) -> Option<Self> {
+        let shelving = state.shelving();
         (shelving.list.packs() > 0).then(|| Self {
             shelf: host.shelf.shelf.clone(),
             has_all_stores: host.ordered_shelf().is_some(),
             list: shelving.list.clone(),
             kept_from: shelving.kept_from,
+            halts: host.shelf.readers.halts.within(state.generation_id()),
             missed: Cell::new(None),
         })
     }
 
     /// Reads an entry from the shelf's cache. Gives `None` if the entry is in no pack.
     pub fn entry(&self, index: Index) -> Option<Result<Bytes, Failure>> {
-        let Some(shelf) = &self.shelf else { return Some(Err(Unknown::Busy.into())) };
+        let Some(shelf) = &self.shelf else {
+            return (index <= self.list.last()).then(|| Err(Unknown::Busy.into()));
+        };
         Some(match shelf.cached(&self.list, index) {
             Cached::Entry(entry) => Ok(entry),
             Cached::Unlisted => return None,

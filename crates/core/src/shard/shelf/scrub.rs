@@ -1,15 +1,19 @@
 //! A leader reads its shard's packs from every store, one after another, and puts a bad copy again.
+//!
+//! Whoever meets a bad copy raises the shard's *flag* in the stores. A leader that finds it raised reads all the
+//! packs without a pause, and lowers it once a whole pass has found every copy good.
 
-use super::work::{ShelfJob, Work, read_entries};
+use super::mending::Mender;
+use super::work::{ShelfJob, Work};
 use crate::host::Host;
 use crate::shard::Shard;
 use crate::{Job, Lane};
 use quorate_consensus::Index;
 use quorate_planted::planted;
 use quorate_protocol::ShardId;
-use quorate_shelf::{Error, List, Scrubbed, Shelf};
-use quorate_store::Snapshot;
+use quorate_shelf::{Error, List, Shelf};
 use rand::Rng;
+use std::collections::BTreeSet;
 
 /// A pass over all packs is meant to take this many windows.
 const WINDOWS_PER_PASS: u64 = 4;
@@ -18,6 +22,8 @@ const LONGEST_GAP_MS: u64 = 600_000;
 /// history.
 const MOST_BYTES_PER_S: u64 = 32 << 20;
 const RETRY_MS: u64 = 5000;
+/// How often a node glances at one old pack, so that an emptied store is noticed before any scrubber is due.
+const GLANCE_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(super) struct Scrubber {
@@ -30,6 +36,22 @@ pub(super) struct Scrubber {
     packs: u64,
     /// One bad copy is seldom alone, so it reads this many more packs without a pause.
     hurries_for: u64,
+    is_flagged: bool,
+    /// A new leader glances at once, which tells it of the flag.
+    has_glanced: bool,
+    /// The first entries of the packs that some store lacked when they were last asked for.
+    missing: BTreeSet<Index>,
+    /// When the first of those is next read out of turn.
+    rereads_at: u64,
+}
+
+/// What one job of a scrubber does.
+#[derive(Clone, Copy)]
+pub(super) struct Task {
+    /// It checks the first pack that ends here or later.
+    from: Index,
+    is_out_of_turn: bool,
+    lowers_flag: bool,
 }
 
 /// A node checks one pack at a time, and the shard that has been due longest goes first.
@@ -39,6 +61,7 @@ pub(super) struct Turns {
     rests_until: u64,
     /// Since when the longest waiter has been due, as of the last tick and of this one.
     longest: [Option<u64>; 2],
+    glances_at: u64,
 }
 
 impl Turns {
@@ -49,6 +72,10 @@ impl Turns {
     /// Takes the size of the pack that was checked, or zero if the next is not to wait.
     pub fn finish(&mut self, now: u64, bytes: u64) {
         (self.is_taken, self.rests_until) = (false, now + bytes * 1000 / MOST_BYTES_PER_S);
+    }
+
+    pub fn finish_glance(&mut self, now: u64) {
+        self.glances_at = now + GLANCE_MS;
     }
 
     fn take(&mut self, now: u64, due_at: u64) -> bool {
@@ -63,13 +90,14 @@ impl Turns {
 }
 
 /// What came of one pack.
-#[derive(Default)]
 pub(super) struct Step {
+    task: Task,
     /// The entry whose pack comes next, or zero at the end of a pass.
     next: Index,
-    pub bytes: u64,
-    pub mended: u64,
-    has_failed: bool,
+    /// The pack's first entry, and whether every store has it now. Absent if a store has failed.
+    found: Option<(Index, bool)>,
+    /// Absent if a store has failed.
+    is_flagged: Option<bool>,
 }
 
 impl Scrubber {
@@ -77,15 +105,75 @@ impl Scrubber {
         self.hurries_for > 0
     }
 
-    pub fn finish(&mut self, now: u64, step: &Step) {
-        self.next = Some(step.next);
-        self.hurries_for =
-            if step.mended > 0 { self.packs + 1 } else { self.hurries_for.saturating_sub(1) };
-        if step.has_failed {
+    pub fn note_missing(&mut self, first: Index) {
+        self.missing.insert(first);
+    }
+
+    pub fn finish_glance(&mut self, now: u64, Glance { missing, is_flagged }: Glance) {
+        self.missing.extend(missing);
+        if is_flagged && !std::mem::replace(&mut self.is_flagged, true) {
+            (self.hurries_for, self.due_at) = (self.packs + 1, now);
+        }
+    }
+
+    /// Has the next pack read at once, since another shard has met a bad copy.
+    pub fn hasten(&mut self, now: u64) {
+        self.due_at = self.due_at.min(now);
+    }
+
+    /// What an operator should know of the shard's packs, if anything.
+    pub fn trouble(&self, shard: ShardId) -> Option<String> {
+        match self.missing.first() {
+            Some(first) => {
+                Some(format!("a store lacks the pack of shard {shard} from entry {first}"))
+            }
+            None => self.is_flagged.then(|| {
+                format!("a store has lacked packs of shard {shard}, and all are being checked")
+            }),
+        }
+    }
+
+    pub fn finish(&mut self, now: u64, step: &Step, has_mended: bool) {
+        let was_flagged = self.is_flagged;
+        self.is_flagged = step.is_flagged.unwrap_or(was_flagged);
+        let has_failed = step.found.is_none() || step.is_flagged.is_none();
+        if let Some((first, is_everywhere)) = step.found {
+            self.missing.remove(&step.task.from);
+            match is_everywhere {
+                true => self.missing.remove(&first),
+                false => self.missing.insert(first),
+            };
+        }
+        // A pass that is to lower the flag may leave out no pack.
+        if !(step.task.is_out_of_turn || has_failed && self.is_hurrying()) {
+            self.next = Some(step.next);
+            self.hurries_for = self.hurries_for.saturating_sub(1);
+        }
+        if has_mended || self.is_flagged && !was_flagged {
+            self.hurries_for = self.packs + 1;
+        }
+        if has_failed {
             self.due_at = self.due_at.min(now + RETRY_MS);
-        } else if self.is_hurrying() {
+        } else if self.is_hurrying() || self.may_lower_flag() {
             self.due_at = now;
         }
+    }
+
+    fn may_lower_flag(&self) -> bool {
+        self.is_flagged && !self.is_hurrying() && self.missing.is_empty()
+    }
+
+    /// The first entry of the next pack of the pass.
+    fn next_in_turn(&mut self, list: &List, kept_from: Index, rng: &mut impl Rng) -> Index {
+        let next = self.next.unwrap_or_else(|| rng.random_range(kept_from..=list.last()));
+        if self.next.is_none() || planted!("shelf-scrubber-chases-the-newest-pack") {
+            self.pass_ends_at = list.last();
+        }
+        let has_ended = next == 0 || next > self.pass_ends_at.min(list.last());
+        if has_ended {
+            self.pass_ends_at = list.last();
+        }
+        if has_ended { kept_from } else { next.max(kept_from) }
     }
 }
 
@@ -93,8 +181,8 @@ impl Shard {
     pub(super) fn scrub_shelf(&mut self, host: &mut Host) {
         let (group, now, shelving) = (self.group(), host.clock(), self.replica.state().shelving());
         let (list, kept_from) = (&shelving.list, shelving.kept_from);
-        let is_due = now >= self.shelf.scrubber.due_at;
-        if !is_due || list.last() < kept_from.max(1) || !self.serves() || host.may_be_a_drill() {
+        if list.last() < kept_from.max(1) || !self.serves() || host.may_be_a_drill() {
+            self.shelf.scrubber = Scrubber::default();
             return;
         }
         let (Some(shelf), Some(terms)) =
@@ -102,56 +190,92 @@ impl Shard {
         else {
             return;
         };
-        if !host.shelf.scrub_turns.take(now, self.shelf.scrubber.due_at) {
+        let gap_ms = LONGEST_GAP_MS.min(terms.window_ms * WINDOWS_PER_PASS / list.packs());
+        let (instance, jobs) = (self.instance, &mut host.io.outbox.output.jobs);
+        let mut begin = |work| {
+            let job = ShelfJob { group, instance, shelf: shelf.clone(), list: list.clone(), work };
+            jobs.push(Job::of_shelf(Lane::Shelf, job));
+        };
+        let (scrubber, turns) = (&mut self.shelf.scrubber, &mut host.shelf.scrub_turns);
+        scrubber.packs = list.packs();
+        if now >= turns.glances_at || !scrubber.has_glanced {
+            (turns.glances_at, scrubber.has_glanced) = (u64::MAX, true);
+            begin(Work::Glance { from: kept_from });
+        }
+        let reread = scrubber.missing.first().copied().filter(|_| now >= scrubber.rereads_at);
+        let due_at = reread.map_or(scrubber.due_at, |_| scrubber.due_at.min(scrubber.rereads_at));
+        if now < due_at || !turns.take(now, due_at) {
             return;
         }
-        let gap_ms = LONGEST_GAP_MS.min(terms.window_ms * WINDOWS_PER_PASS / list.packs());
-        let scrubber = &mut self.shelf.scrubber;
-        (scrubber.due_at, scrubber.packs) = (now + gap_ms, list.packs());
-        let next = scrubber.next.unwrap_or_else(|| host.rng.random_range(kept_from..=list.last()));
-        if scrubber.next.is_none() || planted!("shelf-scrubber-chases-the-newest-pack") {
-            scrubber.pass_ends_at = list.last();
-        }
-        let has_ended = next == 0 || next > scrubber.pass_ends_at.min(list.last());
-        if has_ended {
-            scrubber.pass_ends_at = list.last();
-        }
-        let from = if has_ended { kept_from } else { next.max(kept_from) };
-        let work = Work::Scrub { from, log: host.disk.store.snapshot(group.id()) };
-        let job = ShelfJob { group, instance: self.instance, shelf, list: list.clone(), work };
-        host.io.outbox.output.jobs.push(Job::of_shelf(Lane::Shelf, job));
+        let from = match reread {
+            Some(first) => {
+                scrubber.rereads_at = now + RETRY_MS;
+                // The retention has passed it, or else it is noted again under its own first entry.
+                if first < kept_from {
+                    scrubber.missing.remove(&first);
+                }
+                first.max(kept_from)
+            }
+            None => {
+                scrubber.due_at = now + gap_ms;
+                scrubber.next_in_turn(list, kept_from, &mut host.rng)
+            }
+        };
+        let task =
+            Task { from, is_out_of_turn: reread.is_some(), lowers_flag: scrubber.may_lower_flag() };
+        begin(Work::Scrub { task, log: host.disk.store.snapshot(group.id()) });
     }
 }
 
-/// Checks the first pack that ends at `from` or later.
-pub(super) fn step(
+/// What a few small reads have shown.
+#[derive(Default, Clone, Copy)]
+pub(super) struct Glance {
+    /// The pack's first entry, if some store lacks it.
+    missing: Option<Index>,
+    is_flagged: bool,
+}
+
+/// Reads the flag, and the table of the first pack that ends at `from` or later.
+pub(super) fn glance(
     shelf: &Shelf,
     shard: ShardId,
     list: &List,
     from: Index,
-    log: Snapshot,
-) -> (Step, Option<Error>) {
-    let pack = match shelf.find(shard, list, from) {
-        Ok(None) => return (Step::default(), None),
-        // Without its table, the packs below it cannot be found.
-        Ok(Some(pack)) | Err(Error::Lost(pack)) => pack,
-        Err(why) => return (Step { next: from, has_failed: true, ..Step::default() }, Some(why)),
+) -> Result<Glance, Error> {
+    let missing = match shelf.find(shard, list, from) {
+        Ok(Some(pack)) if !shelf.is_everywhere(shard, &pack)? => Some(pack.first),
+        Err(Error::Lost(pack)) => Some(pack.first),
+        found => found.map(|_| None)?,
     };
-    let Scrubbed { good, bad, mut failures } = shelf.scrub(shard, pack);
-    let good = good.or_else(|| {
-        (!bad.is_empty()).then_some(())?;
-        shelf.remake(shard, pack, &read_entries(log, pack.first..=pack.last, usize::MAX)?)
-    });
-    let mut step = Step { next: pack.last + 1, bytes: pack.size, ..Step::default() };
-    for (good, name) in good.iter().flat_map(|good| bad.iter().map(move |name| (good, *name))) {
-        tracing::warn!(shard, store = %name, first = pack.first, "putting a pack on the shelf again");
-        match shelf.put_in(name, shard, good) {
-            Ok(()) => step.mended += 1,
-            Err(why) => failures.push(why),
+    Ok(Glance { missing, is_flagged: is_flagged(shelf, shard)? })
+}
+
+fn is_flagged(shelf: &Shelf, shard: ShardId) -> Result<bool, Error> {
+    Ok(shelf.is_flagged(shard)? && !planted!("new-leader-forgets-the-bad-copies"))
+}
+
+pub(super) fn step(mender: &mut Mender, list: &List, task: Task) -> (Step, Option<Error>) {
+    let (shelf, shard) = (mender.shelf, mender.shard);
+    let lowered = if task.lowers_flag { shelf.flag(shard, false) } else { Ok(()) };
+    let mut step = Step { task, next: task.from, found: None, is_flagged: None };
+    let mended = match shelf.find(shard, list, task.from) {
+        Ok(None) => {
+            (step.next, step.found) = (0, Some((task.from, true)));
+            Ok(())
         }
-    }
-    step.has_failed = !failures.is_empty();
-    (step, failures.pop().or(good.is_none().then_some(Error::Lost(pack))))
+        // Without its table, the packs below it cannot be found.
+        Ok(Some(pack)) | Err(Error::Lost(pack)) => {
+            let mended = mender.mend(pack);
+            let is_known = matches!(mended, Ok(()) | Err(Error::Lost(_)));
+            (step.next, step.found) =
+                (pack.last + 1, is_known.then_some((pack.first, mended.is_ok())));
+            mended
+        }
+        Err(why) => Err(why),
+    };
+    let is_flagged = lowered.and_then(|()| is_flagged(shelf, shard));
+    step.is_flagged = is_flagged.as_ref().ok().copied();
+    (step, mended.err().or(is_flagged.err()))
 }
 
 #[test]

@@ -1,14 +1,15 @@
 //! The jobs that wait for the shelf's stores.
 
+use super::mending::{Mender, Tally};
 use super::round::Ask;
-use super::scrub::{self, Step};
+use super::scrub::{self, Step, Task};
 use crate::repair::Copies;
 use crate::shard::Group;
 use bytes::Bytes;
 use quorate_consensus::Index;
 use quorate_protocol::NodeId;
 use quorate_shelf::{Error, List, PackRef, Shelf};
-use quorate_store::Snapshot;
+use quorate_store::{Snapshot, Supply, Want};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -24,8 +25,11 @@ pub(crate) struct ShelfJob {
 
 pub(super) enum Work {
     Pack { asker: NodeId, ask: Ask, log: Snapshot },
-    Scrub { from: Index, log: Snapshot },
+    Scrub { task: Task, log: Snapshot },
+    Glance { from: Index },
+    Look { number: u64, at: RangeInclusive<Index>, log: Snapshot, may_write: bool },
     Fetch { reader: u64, index: Index },
+    Lend { wants: Vec<Want> },
     Confirm { from: Index, log: Snapshot, copies: Copies },
 }
 
@@ -38,8 +42,11 @@ pub(crate) struct ShelfDone {
 
 pub(super) enum Outcome {
     Packed { asker: NodeId, ask: Ask, pack: Option<PackRef> },
-    Scrubbed(Step),
+    Scrubbed(Step, Tally),
+    Glanced(scrub::Glance),
+    Looked { number: u64, seen_through: Index, tally: Tally },
     Confirmed(Index),
+    Lent(Vec<(Want, Supply)>),
     Fetched { reader: u64, may_go_on: bool },
 }
 
@@ -48,7 +55,9 @@ impl ShelfJob {
         let Self { group, instance, shelf, list, work } = self;
         let (outcome, failure) = match work {
             Work::Pack { asker, ask, log } => {
-                let entries = read_entries(log, ask.first..=ask.through, shelf.sizes().pack_bytes);
+                let entries = read_entries(&log, ask.first..=ask.through, shelf.sizes().pack_bytes);
+                // It keeps files on the disk, so no wait for a store should hold it.
+                drop(log);
                 let made = entries.map(|entries| shelf.pack(&list, ask.first, &entries));
                 let stored = made.map(|pack| match ask.is_read_back {
                     true => shelf.read_back(group.shard, &pack).map(|()| pack.reference),
@@ -57,12 +66,29 @@ impl ShelfJob {
                 let pack = stored.as_ref().and_then(|it| it.as_ref().ok().copied());
                 (Outcome::Packed { asker, ask, pack }, stored.and_then(Result::err))
             }
-            Work::Scrub { from, log } => {
-                let (step, failure) = scrub::step(&shelf, group.shard, &list, from, log);
-                (Outcome::Scrubbed(step), failure)
+            Work::Scrub { task, log } => {
+                let mut mender = Mender::new(&shelf, group.shard, &log, true);
+                let (step, failure) = scrub::step(&mut mender, &list, task);
+                (Outcome::Scrubbed(step, mender.tally), failure)
+            }
+            Work::Glance { from } => match scrub::glance(&shelf, group.shard, &list, from) {
+                Ok(glance) => (Outcome::Glanced(glance), None),
+                Err(why) => (Outcome::Glanced(Default::default()), Some(why)),
+            },
+            Work::Look { number, mut at, log, may_write } => {
+                let mut mender = Mender::new(&shelf, group.shard, &log, may_write);
+                let failure = super::looks::look(&mut mender, &list, &mut at).err();
+                (
+                    Outcome::Looked { number, seen_through: at.start() - 1, tally: mender.tally },
+                    failure,
+                )
             }
             Work::Confirm { from, log, copies } => {
                 (Outcome::Confirmed(super::old::confirm(group, from, &log, &copies)), None)
+            }
+            Work::Lend { wants } => {
+                let (lent, failure) = super::loans::lend(&shelf, group, &list, wants);
+                (Outcome::Lent(lent), failure)
             }
             Work::Fetch { reader, index } => {
                 let failure = shelf.fetch(group.shard, &list, index).err();
@@ -75,10 +101,8 @@ impl ShelfJob {
 }
 
 /// Stops after the entry that brings them to `most_bytes`. None if this disk does not give them.
-///
-/// It takes the snapshot, which keeps files on the disk, so that no wait for a store holds that.
 pub(super) fn read_entries(
-    log: Snapshot,
+    log: &Snapshot,
     wanted: RangeInclusive<Index>,
     most_bytes: usize,
 ) -> Option<Vec<Bytes>> {

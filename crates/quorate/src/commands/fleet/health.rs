@@ -82,6 +82,7 @@ pub(super) fn describe(health: &Health) -> String {
         ("empty disk", &health.blank),
         ("catching up", &health.catching_up),
         ("awaiting repair", &health.damaged),
+        ("history lost or at risk", &health.history_at_risk),
         ("low on disk", &health.disk_low),
         ("key not in the roster", &health.not_in_roster),
         ("receipts do not verify", &health.unvouched),
