@@ -1,8 +1,8 @@
 //! What a backup needs of the shelf, and what it no longer needs.
 //!
 //! A backup has each shard's list of packs, and says how far the retention had come. Every later backup, and
-//! the fleet itself, has come at least as far. So an operator prunes by the oldest backup that is kept. Only
-//! packs in that backup's own lists are ever deleted, so none of another timeline is touched.
+//! the fleet itself, has come at least as far, unless the fleet has gone back since. So an operator prunes by the
+//! oldest backup that is kept, and nothing is deleted until the running fleet has shown that it follows from that.
 
 use super::contents::Contents;
 use super::folder::Folder;
@@ -10,7 +10,10 @@ use super::lock_for_reading;
 use super::manifest::Manifest;
 use anyhow::{Result, bail, ensure};
 use quorate_buckets::ShelfFile;
+use quorate_client::Client;
 use quorate_core::BackedUp;
+use quorate_protocol::Name;
+use quorate_protocol::reply::{Gap, GapCause};
 use quorate_shelf::{Error, Shelf};
 use serde::Serialize;
 use std::path::Path;
@@ -73,8 +76,38 @@ pub fn verify_shelf(file: &ShelfFile, backup: &Path) -> Result<ShelfSummary> {
     Ok(summary)
 }
 
-/// Finds the packs that were past the retention when the backup was made, and `deletes` them from every store.
-pub fn prune_shelf(file: &ShelfFile, backup: &Path, deletes: bool) -> Result<ShelfSummary> {
+/// Fails unless the running fleet has come at least as far as the backup. A restored one shares its older packs with
+/// the fleet that was lost, and may keep for years what that had let expire.
+async fn check_descent(client: &Client, manifest: &Manifest) -> Result<()> {
+    let (roster, _) = client.roster().await?;
+    let gaps = client.history(Name::fleet(), None, 1).await?.gaps;
+    let is_later_loss = |it: &Gap| it.cause == GapCause::Loss && it.until_ms > manifest.taken_ms;
+    let follows = roster.charter == manifest.roster.charter
+        && roster.orders.starts_with(&manifest.roster.orders)
+        && !gaps.iter().any(is_later_loss);
+    ensure!(
+        follows,
+        "the fleet has been restored or has gone back since that backup, or is another, so it may need those packs. \
+         Name the oldest backup that was made since"
+    );
+    Ok(())
+}
+
+/// Finds the packs that were past the retention when the backup was made. Given a client of the running `fleet`, it
+/// also deletes them from every store.
+pub async fn prune_shelf(
+    file: &ShelfFile,
+    backup: &Path,
+    fleet: Option<&Client>,
+) -> Result<ShelfSummary> {
+    let _lock = lock_for_reading(backup)?;
+    if let Some(client) = fleet {
+        check_descent(client, &Manifest::load(backup)?).await?;
+    }
+    tokio::task::block_in_place(|| prune(file, backup, fleet.is_some()))
+}
+
+fn prune(file: &ShelfFile, backup: &Path, deletes: bool) -> Result<ShelfSummary> {
     let ((shelf, shards), mut summary) = (open(file, backup)?, ShelfSummary::default());
     ensure!(
         !shards.iter().any(|it| it.awaits_closing()),

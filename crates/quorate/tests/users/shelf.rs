@@ -97,6 +97,9 @@ fn live_with_a_shelf(desk: &Desk, first: &str) {
     certify(RESTORED);
     desk.ok(&format!("quorate fleet backup --out drill --timeout 60s {RESTORED}"));
     desk.exits(1, "quorate fleet shelf prune --backup drill --delete", "may be a drill");
+    let prune =
+        format!("quorate fleet shelf prune --backup backup --delete --timeout 60s {RESTORED}");
+    desk.exits(1, &prune, "has been restored");
     drop(drill);
 
     let prune = |options: &str| {

@@ -51,7 +51,7 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         backup: PathBuf,
     },
-    /// Count the packs that were past the retention at a backup, or delete them; needs no cluster
+    /// Count the packs that were past the retention at a backup, or delete them, which needs the running fleet
     Prune {
         #[command(flatten)]
         at: At,
@@ -123,8 +123,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             Ok(())
         }
         Command::Prune { at, backup, delete } => {
-            let found =
-                block_in_place(|| prune_shelf(&ShelfFile::load(&at.shelf)?, &backup, delete))?;
+            let fleet = delete.then(|| session.client()).transpose()?;
+            let found = prune_shelf(&ShelfFile::load(&at.shelf)?, &backup, fleet).await?;
             session.print(&found, || {
                 let packs =
                     format!("{}: {}", count(found.packs, "expired pack"), HumanBytes(found.bytes));
