@@ -136,7 +136,7 @@ fn commands_give_the_outcome_of_an_approval_whose_pack_is_lost() {
     desk.ok("sed -i \"1i shelf_file = '../../../shelf.toml'\" net/nodes/*/node.toml");
     restart(&desk);
     desk.ok(&format!("quorate fleet shelf order --window 2s {AS_FLEET}"));
-    let open = "quorate decision open treasury pay --reference 17 --approve -k alice.key -k bob.key -y --timeout 60s";
+    let open = "quorate decision open treasury pay --reference 17 --approve -k alice.key -k bob.key --timeout 60s";
     let id = desk.json(open)["id"].as_str().unwrap().to_owned();
     let show = format!("quorate decision show treasury {id} --timeout 60s");
     work_until(&desk, || {
@@ -145,7 +145,7 @@ fn commands_give_the_outcome_of_an_approval_whose_pack_is_lost() {
     });
     desk.ok("quorate cluster down --dir net && rm a/*/0/* b/*/0/* && quorate cluster up --dir net");
     desk.exits(6, &show, "its outcome is `approved`, but has lost its payload");
-    desk.exits(6, open, "it was opened before");
+    desk.exits(6, &format!("{open} --yes"), "that decision could not be verified");
     let status = "quorate fleet status --healthy --timeout 60s";
     while !desk.run(status).1.contains("a store lacks the pack") {}
     desk.exits(6, status, "NEEDS ATTENTION");
