@@ -15,4 +15,6 @@ The status carries those notes in the list that it already had, under two known 
 
 **Tests.** `old_certificates_come_from_two_directories`, `commands_give_the_outcome_of_an_approval_whose_pack_is_lost`, `lost_history_and_trouble_with_the_shelf_need_attention_and_slowness_does_not` and `the_status_tells_of_an_entry_with_no_good_copy`.
 
+`two_entries_with_no_good_copy_stop_no_backup_and_no_reader_once_every_disk_is_replaced` and `a_backup_that_holds_an_archive_outlasts_a_second_loss_of_history` waited for a healthy fleet after their losses. They now wait until every node is ready, and the status names the loss.
+
 **Cost.** Six small reads of the stores every ten seconds for each node that leads. A fleet that has lost history is not healthy until a retention has passed the loss, so with none it stays so. `can-stop` and readiness do not change. The API's own refusal still has the old words.

@@ -51,8 +51,14 @@ pub fn approve_many(desk: &Desk, count: usize, bytes: usize) {
 
 /// The node then has a checkpoint, an archive, and segments that it copied from its peers.
 fn refill(desk: &Desk, node: u32) {
+    replace_disk(desk, node);
+    desk.ok("quorate fleet status --healthy --wait 120s");
+}
+
+/// Returns once every node is ready.
+fn replace_disk(desk: &Desk, node: u32) {
     desk.ok(&format!("quorate cluster stop --dir net {node} && rm -r net/nodes/{node}/data"));
-    desk.ok("quorate cluster up --dir net && quorate fleet status --healthy --wait 120s");
+    desk.ok("quorate cluster up --dir net");
 }
 
 /// Each file of the backup, by its path on the node and its stamp.
@@ -183,7 +189,8 @@ fn a_backup_replaces_none_that_holds_what_it_lacks() {
 fn a_backup_that_holds_an_archive_outlasts_a_second_loss_of_history() {
     let desk = treasury(ONE_NODE);
     let give_up = "quorate node --config net/nodes/0/node.toml --give-up-history 0";
-    let start = "quorate cluster up --dir net && quorate fleet status --healthy --wait 120s";
+    let start = "quorate cluster up --dir net && \
+                 until quorate fleet status | grep 'has the older history'; do sleep 0.1; done";
     let find_archive = "find net/nodes/0/data/log -name '*.archive' -size +0";
     let has_archived = |_| {
         approve_many(&desk, 10, 131_072);
@@ -272,7 +279,8 @@ fn two_entries_with_no_good_copy_stop_no_backup_and_no_reader_once_every_disk_is
         }
     }
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
-    (0..3).for_each(|node| refill(&desk, node));
+    (0..3).for_each(|node| replace_disk(&desk, node));
+    while !desk.ok("quorate fleet status --timeout 60s").contains("no replica has entry") {}
 
     desk.exits(10, &format!("{BACK_UP} --json > summary.json"), "is incomplete");
     let summary: Value = serde_json::from_str(&desk.read("summary.json")).unwrap();
