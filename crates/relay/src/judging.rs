@@ -14,7 +14,7 @@ use std::time::Duration;
 
 /// The topic of the event `Transfer(address,address,uint256)`.
 const TRANSFER: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
-/// How many of a block's descendants are followed at least. A back end on a shorter dead fork is found out.
+/// How many of a block's descendants are followed. A back end on a shorter dead fork is found out.
 const DESCENDANTS: u64 = 8;
 /// How many final blocks are remembered, to save those calls.
 const FINALS_KEPT: usize = 1 << 14;
@@ -98,9 +98,8 @@ impl Ethereum {
         if planted!("relay-takes-a-dead-fork") || planted!("relay-takes-an-orphaned-receipt") {
             return Ok(true);
         }
-        let depth = DESCENDANTS.max(self.confirmations.unwrap_or_default());
         let mut top = block;
-        while top.number < anchor.number.min(block.number + depth) {
+        while top.number < anchor.number.min(block.number + DESCENDANTS) {
             match self.at_height(top.number + 1).await? {
                 Some(child) if child.parent == top.hash => top = child.block,
                 _ => return Ok(false),

@@ -24,6 +24,8 @@ const BACKOFF: (Duration, Duration) = (Duration::from_millis(100), Duration::fro
 const MAX_PAUSE: Duration = Duration::from_secs(60);
 /// Between the looks of all the vaults that have no work.
 const IDLE_GAP: Duration = Duration::from_millis(50);
+/// They give way for only so many, since after a start one may have payments that nobody knows of yet.
+const MAX_GAPS: usize = 20;
 /// The error codes by which providers say "too many requests".
 const THROTTLED: [i64; 2] = [-32005, 429];
 
@@ -152,7 +154,7 @@ impl Line {
     /// Returns when a vault that has no work may look at the chain: in its turn, and when payments leave room.
     pub async fn lull(&self) {
         let _turn = self.idlers.lock().await;
-        loop {
+        for _ in 0..MAX_GAPS {
             sleep(IDLE_GAP).await;
             self.await_pause().await;
             if self.places.available_permits() > PLACES / 2 {

@@ -1,7 +1,7 @@
 //! The gate and the relay are killed, lose the record, and are given bad input.
 
-use crate::rig::{ETH, Rig, until, with_tools};
-use quorate_protocol::Choice;
+use crate::rig::{ETH, POLICY, Rig, until, with_tools};
+use quorate_protocol::{Choice, MAX_PAYLOAD_BYTES};
 use quorate_relay::status::{State, Status};
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
@@ -148,4 +148,30 @@ fn bad_input_gets_a_clear_error_and_the_gate_goes_on() {
     );
     rig.open("w-1", "1 ETH");
     assert_eq!(rig.await_status("w-1", "is paid by"), 0);
+}
+
+#[test]
+fn a_flood_of_the_largest_opens_stops_no_payment() {
+    let mut rig = Rig::new(1, "");
+    let junk = |nth| (0, format!("junk-{nth}"), vec![b'x'; MAX_PAYLOAD_BYTES]);
+    rig.open_payloads("small", (0..70).map(junk));
+    rig.open("w-1", "1 ETH");
+    rig.start_relay("--confirmations 1");
+    assert_eq!(rig.await_status("w-1", "is paid by"), 0);
+    for nth in 0..70 {
+        rig.await_line("relay", &format!("junk-{nth} reject: "));
+    }
+}
+
+#[test]
+fn a_wait_is_served_while_the_ethereum_node_hangs() {
+    let mut rig = Rig::new(1, "");
+    rig.desk.write("sooner.toml", POLICY.replace("1h", "15s"));
+    rig.desk.json("quorate rotation propose v0 --policy sooner.toml --approve");
+    rig.start_relay("--confirmations 1");
+    rig.open("w-1", "1 ETH");
+    rig.await_status("w-1", "is paid by");
+    rig.hang_chain();
+    rig.open_all("slow", [(0, "w-2".into(), "1 ETH")]);
+    rig.await_line("relay", "w-2 approve");
 }

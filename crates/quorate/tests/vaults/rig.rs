@@ -45,7 +45,7 @@ pub struct Rig {
     pub accounts: Vec<Address>,
     pub gate: Option<Program>,
     pub relay: Option<Program>,
-    _anvil: Program,
+    anvil: Program,
     rpc: String,
     ethereum: Ethereum,
     backend: SecretKey,
@@ -106,7 +106,7 @@ impl Rig {
                 .parse()
                 .unwrap()
         };
-        let (accounts, _anvil) = (
+        let (accounts, anvil) = (
             (0..count).map(account).collect(),
             start(&desk, "anvil", &format!("anvil --port 0 {mining}")),
         );
@@ -117,7 +117,7 @@ impl Rig {
             accounts,
             gate: None,
             relay: None,
-            _anvil,
+            anvil,
             rpc,
             ethereum,
             backend,
@@ -163,22 +163,34 @@ impl Rig {
         rule: &str,
         transfers: impl IntoIterator<Item = (usize, String, &'static str)>,
     ) {
-        let open = async |(vault, reference, amount): (usize, String, &str)| {
+        let payload =
+            |amount: &str| Transfer { amount: amount.parse().unwrap(), to: ACME }.payload();
+        let opens = transfers
+            .into_iter()
+            .map(|(vault, reference, it)| (vault, reference, payload(it).into()));
+        self.open_payloads(rule, opens);
+    }
+
+    /// The same with any payloads.
+    pub fn open_payloads(
+        &self,
+        rule: &str,
+        opens: impl IntoIterator<Item = (usize, String, Vec<u8>)>,
+    ) {
+        let open = async |(vault, reference, payload): (usize, String, Vec<u8>)| {
             let view = &self.vaults[vault];
             let open = Open {
                 committee: view.epoch.committee(),
                 genesis: view.epoch.genesis(),
                 opener: self.backend.public_key(),
                 terms: quorate_client::terms(view, 7_200_000),
-                payload: Payload(
-                    Transfer { amount: amount.parse().unwrap(), to: ACME }.payload().into(),
-                ),
+                payload: Payload(payload.into()),
                 reference: reference.parse().ok(),
                 rule: rule.parse().ok(),
             };
             self.client.open(open.sign(&self.backend)).await.unwrap();
         };
-        self.runtime.block_on(stream::iter(transfers).for_each_concurrent(32, open));
+        self.runtime.block_on(stream::iter(opens).for_each_concurrent(32, open));
     }
 
     /// One in `v0`, with no wait.
@@ -224,6 +236,11 @@ impl Rig {
                 .ok_or(format!("{said}\n{}", self.desk.read("relay.log")))
         });
         code
+    }
+
+    /// The Ethereum node goes on taking connections, and answers none.
+    pub fn hang_chain(&self) {
+        self.desk.ok(&format!("kill -STOP {}", self.anvil.0.id()));
     }
 
     pub fn rpc(&self, method: &str, params: Value) -> Value {

@@ -137,3 +137,34 @@ fn a_vote_for_a_higher_fee_frees_a_vault_whose_transaction_is_too_cheap() {
     assert_eq!(rig.await_status("w-1", "is paid by"), 0);
     assert_eq!(rig.received(None), 21 * ETH);
 }
+
+#[test]
+fn the_log_tells_of_a_payment_although_the_node_has_pruned_the_final_state() {
+    let mut rig = Rig::new(1, "--slots-in-an-epoch 20 --prune-history 8");
+    rig.rpc("anvil_mine", json!([80]));
+    rig.start_relay("");
+    rig.open("w-1", "1 ETH");
+    rig.await_status("w-1", "which is not final yet");
+    rig.rpc("anvil_mine", json!([80]));
+    rig.await_line("relay", "w-1 paid ");
+    assert!(!rig.desk.read("relay.log").contains("ALARM"));
+}
+
+#[test]
+fn a_vote_for_more_gas_frees_a_vault_whose_transaction_has_too_little() {
+    let mut rig = Rig::new(1, "");
+    rig.rpc("anvil_setCode", json!([TOKEN, TOKEN_CODE.concat()]));
+    let slot = format!("0x{:0>64}", hex::encode(rig.accounts[0].0));
+    rig.rpc("anvil_setStorageAt", json!([TOKEN, slot, format!("{:#066x}", 5_000_000)]));
+    rig.desk.write("short.toml", POLICY.replace("decimals = 6", "decimals = 6, gas = 21000"));
+    rig.desk.json("quorate rotation propose v0 --policy short.toml --approve");
+    rig.start_relay("--confirmations 1 --raise-after 1s");
+    rig.open("w-1", "1 USDC");
+    rig.await_line("relay", "w-1 raised ");
+    assert_eq!(rig.mined(), 0);
+    // A node that has taken the transaction replaces it only at a higher price.
+    rig.desk.write("ample.toml", POLICY.replace("0.01 ETH", "0.1 ETH"));
+    rig.desk.json("quorate rotation propose v0 --policy ample.toml --approve");
+    assert_eq!(rig.await_status("w-1", "is paid by"), 0);
+    assert_eq!(rig.received(Some(TOKEN)), 1_000_000);
+}
