@@ -17,6 +17,8 @@
 
 **What stays.** A data fee that rises after signing can pass `max_fee`, since the signed bytes are the same either way. The bound is twice today's fee for a transfer of the coin. A thief at the relay can leave the fee out. The OP Stack's operator fee and other rollups' data fees are not counted.
 
+A fork can also take away funds that an offer saw: a deposit is undone, or a transfer that had failed succeeds. The signed payment then waits for a deposit. Reading at the final block would avoid that, but nodes prune it, and every deposit would wait for finality. The seeded test at first demanded that such a payment be mined, which held only by the luck of its seeds. It now deposits coin once the faults end, and still checks that some block covered each offer when it was made.
+
 **Cost.** One more call for each read of the prices, which all vaults share, and three on a rollup. The node must support EIP-1898.
 
 **Test.** [`relayed.rs`](../../../crates/gate/tests/thief/relayed.rs) catches the long answer at seed 1, the mixed blocks at seed 4 and the data fee at seed 5. The tester's three scripts now exit with 0. That of the lagging balance passes a block's hash on to the true node, so only the seeded test makes such a read lag.
