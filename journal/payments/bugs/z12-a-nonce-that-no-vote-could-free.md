@@ -21,4 +21,4 @@
 
 **Cost.** The last step spends the whole `max_fee` for the gas that is used. The limits have always counted that. When gas costs over eight ninths of the cap, a payment waits one `--raise-after`.
 
-**Tests.** `a_vote_for_more_gas_frees_a_vault_whose_transaction_has_too_little` in [`transfers.rs`](../../../crates/quorate/tests/vaults/transfers.rs) fails on the earlier programs. [`relayed.rs`](../../../crates/gate/tests/thief/relayed.rs) catches `gate-keeps-the-gas` and `gate-leaves-no-last-step` at seed 0, and `relay-sends-only-the-newest` at seed 1. Both of the tester's scripts now exit with 0.
+**Tests.** `a_vote_for_more_gas_frees_a_vault_whose_transaction_has_too_little` in [`transfers.rs`](../../../crates/quorate/tests/vaults/transfers.rs) fails on the earlier programs. [`relayed.rs`](../../../crates/gate/tests/thief/relayed.rs) catches `gate-keeps-the-gas` and `gate-leaves-no-last-step` at seed 0, and `relay-sends-only-the-newest` at seed 2. Both of the tester's scripts now exit with 0.

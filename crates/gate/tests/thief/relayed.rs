@@ -188,6 +188,8 @@ async fn story(seed: u64) -> BTreeSet<&'static str> {
     world.provider.chain().drop_pool();
     // A fork may have taken funds that an offer rightly saw, which only a deposit mends.
     world.provider.chain().deposit(50_000_000_000 * GWEI);
+    // By then the calls that hung have been given up.
+    world.blocks(30).await;
     let is_stuck = |world: &World, vault| {
         let first = world.unmined(vault).into_iter().next();
         first.is_some_and(|it| it.transactions.iter().any(|it| has_enough_gas(&it.raw.0)))
@@ -203,6 +205,13 @@ async fn story(seed: u64) -> BTreeSet<&'static str> {
         world.office().approve(vault, 1, "ETH");
     }
     sleep(2 * BLOCK_TIME).await;
+    for vault in 0..2 {
+        let owed = world.office().owed(vault);
+        assert!(
+            owed.iter().all(|it| it.cost.movement.token.is_some()),
+            "it holds a funded transfer"
+        );
+    }
     world.provider.chain().prices.1 = 15 * GWEI;
     world.until("a nonce is not mined", 200, |it, vault| it.unmined(vault).is_empty()).await;
     world.until("a payment is not told of", 300, World::is_all_told).await;

@@ -165,9 +165,8 @@ impl Rig {
     ) {
         let payload =
             |amount: &str| Transfer { amount: amount.parse().unwrap(), to: ACME }.payload();
-        let opens = transfers
-            .into_iter()
-            .map(|(vault, reference, it)| (vault, reference, payload(it).into()));
+        let opens =
+            transfers.into_iter().map(|(vault, reference, it)| (vault, reference, payload(it)));
         self.open_payloads(rule, opens);
     }
 
