@@ -2,6 +2,8 @@
 
 > One program holds the asset keys, votes last and keeps the only record of limits. A mark in the token shows up an old copy of that record.
 
+This is the design of 0.10.0. [What the gate trusts](what-the-gate-trusts.md) has since replaced its rules for clocks, waits and a lost record.
+
 ## The problem, and how we knew
 
 A study used release 0.9.0 as a custody firm would, with 200 vaults, two policy signers, SoftHSM and a local chain. It measured these:

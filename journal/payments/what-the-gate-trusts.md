@@ -71,6 +71,18 @@ An audit still accepts the gates of earlier epochs, or January's export would st
 
 The proposal had the relay follow the feed, with its bookmark in the gate's record, and scan the longest life at each start in case a thief had spoiled that. The feed has no index by committee, so 200 vaults would each have read their whole shard. The history has one. So a third task for each vault searches its history for stops: all of it at a start, and then every 30 s from the oldest id that can still open. It keeps no state that a thief could spoil, and it is one mechanism and not two. It costs one read for each 1,000 decisions of the vault at each start and each new generation.
 
+## What was checked
+
+The seeded thief now steps the gate's clock at starts, loses the record together with the fleet's data, forges receipts with a lost node's key, and keeps votes through revocations. Each of its 33 planted bugs fell within 64 seeds, and the eight new ones by seed 10. The new tactics have diluted two older ones. `gate-raises-a-cap-for-free` now needs 49 seeds, and `gate-raises-a-cap-past-a-limit` falls only because a case is no longer reached. The thief does not replace the gate's key or change the roster, which tests on real processes do.
+
+Every first script passed on real processes. Four were run as copies. Three mock relays had to name their decision in the attestation, and one of those had to get the gate's vote before the stop, since none is given after it. The fourth is that of [the other payers](../clients/bugs/z1-a-departed-nodes-receipt-was-paid.md). A storm of 528 references, with six power cuts and a restore, paid 221, none twice and none of the 113 that were stopped.
+
+The gate of 0.10.0 paid one transfer and promised another. Today's gate opened that record, paid the promise, and held a third transfer for the limit.
+
+One run of `measure/gate.py` gave 328 transfers a second over 200 vaults. That was the tests' build, on a machine whose load was about 150, so it shows only that the goal of 200 is met.
+
+The extra reads shifted the ids in the hostile chain's story, and so found two faults of that test. A fork can take funds that an offer rightly saw, after which only a deposit frees the nonce.
+
 ## What is left
 
 - Two gates with one key as a member each pay a reference. That ends when the key moves into the token.

@@ -20,7 +20,7 @@ I first meant to refuse such certificates for all readers. That would have cost 
 **Tests.** `nothing_is_paid_on_a_receipt_that_a_balancer_signs_with_a_key_that_has_left` runs the executor, `decision wait`, `verify --approved` and the feed, with a cluster file from before the removal. It fails under the planted bug `payer-takes-a-retired-key`. `a_member_gives_its_own_receipts_while_a_removed_node_still_leads` is in the simulator.
 `an_attestation_by_a_retired_key_pays_nothing` asserted that `decision show` works when the only node's key is retired. That now fails too, since it reads a chain.
 
-The first script expected Python to raise `Invalid`. It raises `Unknown`, as `verify --approved` exits with 6, because an honest node of 0.10.0 gives such a receipt for a moment. A copy that also catches `Unknown` passes.
+The first script expected Python to raise `Invalid`. It raises `Unknown`, as `verify --approved` exits with 6, because an honest node of 0.10.0 gives such a receipt for a moment. TypeScript's feed tries again in silence, as it does for any `Unknown`. A copy that catches `Unknown`, and gives that feed 20 s, passes.
 
 **Cost.** One lookup in a set for each receipt. While a removed node leads, a payer makes one more read for each outcome of its shard, and a member signs once more for each chain or certificate. Behind nodes of 0.10.0, payers and new readers of a chain wait until the shard has moved.
 
