@@ -4,7 +4,7 @@ use crate::meter::Connection;
 use crate::throttle::Work;
 use quorate_crypto::Hash;
 use quorate_planted::planted;
-use quorate_protocol::{Choice, Name, Refusal, Request, Unknown, Vote};
+use quorate_protocol::{Choice, Name, Refusal, Request, Subject, Unknown, Vote};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::fmt;
@@ -172,27 +172,51 @@ impl Allowance {
     }
 }
 
-/// Whether members send it in order to learn of a theft, or to stop or remove a key.
+/// Whether it is a rejection or a stop. A stop is signed as a withdrawal, and only the shard can tell the two apart.
+pub(crate) fn opposes_a_decision(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Vote(Vote { subject: Subject::Decision, choice, .. })
+            if *choice == Choice::Reject
+                || *choice == Choice::Withdraw && !planted!("quota-keeps-out-a-stop")
+    )
+}
+
+/// Whether members send it in order to learn of a theft, or to stop a decision, or to stop or remove a key.
+#[deny(clippy::wildcard_enum_match_arm)]
 fn serves_a_removal(request: &Request) -> bool {
     match request {
-        Request::Prove(_) => false,
+        Request::Vote(_) => request.is_governance() || opposes_a_decision(request),
         // A client learns the shard's time so, before it signs a proposal.
         Request::Outcomes(query) => query.from_now && query.after.is_none() && query.wait_ms == 0,
-        Request::Committee { .. }
+        Request::Item { wait_ms, .. } => *wait_ms == 0,
+        Request::Propose(_)
+        | Request::Order(_)
+        | Request::Report(_)
+        | Request::Enact(_)
+        | Request::Committee { .. }
         | Request::Attest { .. }
         | Request::Committees { .. }
         | Request::Chain { .. }
         | Request::Reports { .. }
         | Request::Proposals { .. }
         | Request::Pending { .. }
-        | Request::Item { wait_ms: 0, .. }
+        // These two find a decision by its reference, or by the first digits of its id.
+        | Request::Referenced { .. }
+        | Request::History { .. }
         | Request::Events { .. }
         | Request::Locate { .. }
         | Request::Certificate { .. }
-        | Request::Vote(Vote { choice: Choice::Reject, .. })
         | Request::Network
         | Request::Roster { .. } => true,
-        _ => request.is_governance(),
+        Request::Open(_)
+        | Request::Found(_)
+        | Request::Founding { .. }
+        | Request::Prove(_)
+        | Request::Listing { .. }
+        | Request::Notices(_)
+        | Request::Progress { .. }
+        | Request::Fleet => false,
     }
 }
 
@@ -336,7 +360,7 @@ impl Account {
             && serves_a_removal(request)
             && Connection::current().take_allowance(quota, verdict.is_ok());
         if let Request::Events { wait_ms, .. } = request
-            && quota.memory_mib.is_some_and(|mib| !fits_in(mib, self.bytes()))
+            && self.is_out_of_memory(quota)
         {
             *wait_ms = ALLOWED_WAIT_MS.min(*wait_ms);
         }
@@ -355,8 +379,8 @@ impl Account {
             let fits = |most| rates().governance.take_request(most);
             return self.within("requests_per_s", quota.requests_per_s, fits);
         }
-        // No client sends a write again for this refusal, so a rejection could earn no allowance.
-        if !matches!(request, Request::Vote(Vote { choice: Choice::Reject, .. })) {
+        // No client sends a write again for this refusal, so such a vote could earn no allowance.
+        if !opposes_a_decision(request) {
             self.check_memory(quota, self.bytes())?;
         }
         let fits = |most| rates().requests.take_request(most);
@@ -364,6 +388,11 @@ impl Account {
         let Some(genesis) = genesis else { return Ok(()) };
         let fits = |most| rates().take_founding(genesis.hash(), most);
         self.within("foundings_per_day", quota.foundings_per_day, fits)
+    }
+
+    /// While it is, only what serves a removal gets past its quota.
+    pub fn is_out_of_memory(&self, quota: &Quota) -> bool {
+        quota.memory_mib.is_some_and(|mib| !fits_in(mib, self.bytes()))
     }
 
     pub fn check_memory(&self, quota: &Quota, bytes: usize) -> Result<(), Refusal> {

@@ -142,6 +142,58 @@ async fn whoever_uses_up_a_quota_leaves_another_connection_what_a_removal_needs(
     }
 }
 
+fn vote_to(choice: Choice) -> Request {
+    Request::Vote(Vote::sign(Subject::Decision, &genesis(), Id::ZERO, choice, &key(2)))
+}
+
+/// What `quorate decision stop` sends, whichever way the decision is named.
+fn steps_of_a_stop() -> [Request; 6] {
+    let (committee, after, limit) = (treasury(), None, MAX_PAGE);
+    [
+        Request::Referenced { committee, reference: "theft".parse().unwrap() },
+        Request::Pending { topic: Topic::Committee(committee), after, limit },
+        Request::History { committee, after, limit },
+        Request::Certificate { committee, id: Id::ZERO, generation_id: None, times: false },
+        read(),
+        vote_to(Choice::Withdraw),
+    ]
+}
+
+#[tokio::test]
+async fn whoever_uses_up_a_quota_keeps_out_no_stop() {
+    for quota in [json!({"requests_per_s": 10}), json!({"memory_mib": 1})] {
+        let node = acme_with(quota.clone(), ServerLimits::default()).await;
+        node.mock.script(|request| (request.wait_ms() == 0).then(|| counted(0)));
+        let mut stopper = node.exchange_as(&token("acme")).await.unwrap();
+        let mut thief = node.exchange_as(&token("acme")).await.unwrap();
+        let ticking = stop_time();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        thief.send(0, repeat_n(encoded(&wait()), 1000));
+        assert!(thief.codes(1).await.values().all(|code| *code == "limit_reached"));
+        stopper.send(0, steps_of_a_stop().iter().chain([&vote_to(Choice::Approve)]).map(encoded));
+        let codes = Vec::from_iter(stopper.codes(7).await.into_values());
+        assert_eq!(codes, [&["done"; 6][..], &["limit_reached"]].concat(), "under {quota}");
+        ticking.abort();
+        tokio::time::resume();
+    }
+}
+
+#[tokio::test]
+async fn what_a_stop_needs_is_no_way_around_the_quota() {
+    for step in steps_of_a_stop() {
+        let node = acme_with(json!({"requests_per_s": 20}), ServerLimits::default()).await;
+        node.mock.script(|_| Some(counted(0)));
+        let mut thief = node.exchange_as(&token("acme")).await.unwrap();
+        let ticking = stop_time();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        thief.send(0, repeat_n(encoded(&step), 100));
+        let passed = thief.codes(100).await.values().filter(|code| **code == "done").count();
+        assert_eq!(passed, 20, "of {step:?}");
+        ticking.abort();
+        tokio::time::resume();
+    }
+}
+
 #[tokio::test]
 async fn whoever_uses_up_a_quota_silences_no_watch() {
     let topic = Topic::Committee(genesis().committee());
