@@ -1,47 +1,146 @@
-//! Pages that wait to be read from the ledgers. Credentials take turns, a page at a time.
+//! Reads of the ledgers that the fleet has vouched for. They run on the core's loop, so they are paced.
+//!
+//! A read is charged for what it took from the store, once it has run. Each credential has a line for each kind of
+//! read, and a line rests until it has paid. Lines that wait together share one rate. So a flood holds up only
+//! its own line, however large its records are.
 
-use quorate_protocol::Name;
-use std::collections::{BTreeMap, VecDeque};
+use super::{or_busy, reads};
+use crate::Stop;
+use crate::host::{Caller, Host};
+use quorate_planted::planted;
+use quorate_protocol::ledger::Head;
+use quorate_protocol::{Name, Request, ShardId, Unknown, Verified};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-pub(super) struct Pages<T> {
-    /// Each credential's pages, in order. No line is empty.
-    lines: BTreeMap<Option<Name>, VecDeque<T>>,
-    /// Whose they are, in the order of their turns.
-    turns: VecDeque<Option<Name>>,
-    len: usize,
+/// Costs are in the bytes of [`Witness::read_cost`](quorate_witness::Witness::read_cost). This rate takes at most
+/// about a quarter of the loop.
+const BYTES_PER_MS: u64 = 32 << 10;
+/// A line may save up so much, and a step begins no read once it has spent so much.
+const BURST_BYTES: u64 = 8 * BYTES_PER_MS;
+/// What it costs to hand an answer to one caller.
+const CALLER_BYTES: u64 = 128;
+/// What a page costs beside its records: a receipt, or a look at every shard.
+const PAGE_BYTES: u64 = 4096;
+
+/// The credential whose turn a read takes.
+pub(super) type Reader = Option<Name>;
+
+/// Payers and founders do not wait for their own credential's lists.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Live,
+    Founding,
+    Page,
 }
 
-impl<T> Default for Pages<T> {
-    fn default() -> Self {
-        Self { lines: BTreeMap::new(), turns: VecDeque::new(), len: 0 }
-    }
-}
-
-impl<T> Pages<T> {
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.len == 0
-    }
-
-    pub fn push(&mut self, reader: Option<Name>, page: T) {
-        let line = self.lines.entry(reader).or_default();
-        self.turns.extend(line.is_empty().then_some(reader));
-        line.push_back(page);
-        self.len += 1;
-    }
-
-    pub fn pop(&mut self) -> Option<T> {
-        let reader = self.turns.pop_front()?;
-        let line = self.lines.get_mut(&reader).expect("each turn has a line");
-        let page = line.pop_front();
-        match line.is_empty() {
-            true => drop(self.lines.remove(&reader)),
-            false => self.turns.push_back(reader),
+impl Kind {
+    fn of(request: &Request) -> Self {
+        match request {
+            Request::Committee { .. } => Self::Live,
+            Request::Founding { .. } => Self::Founding,
+            _ => Self::Page,
         }
-        self.len -= 1;
-        page
+    }
+}
+
+/// One read, for all who asked for it in one round of the fleet.
+struct Read {
+    callers: Vec<Caller>,
+    request: Verified,
+    heads: Arc<[(ShardId, Option<Head>)]>,
+}
+
+#[derive(Default)]
+struct Line {
+    reads: VecDeque<Read>,
+    callers: usize,
+    /// When it will have paid, as the monotonic clock times [`BYTES_PER_MS`].
+    due: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Pages {
+    /// An empty line stays while it owes.
+    lines: BTreeMap<(Reader, Kind), Line>,
+    /// The lines that are not empty, by when they are due.
+    turns: BTreeSet<(u64, (Reader, Kind))>,
+}
+
+impl Pages {
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
+    pub fn callers_of(&self, reader: Reader) -> usize {
+        let lines = self.lines.range((reader, Kind::Live)..=(reader, Kind::Page));
+        lines.map(|(_, line)| line.callers).sum()
+    }
+
+    pub fn next_deadline(&self) -> u64 {
+        self.turns.first().map_or(u64::MAX, |(due, _)| due / BYTES_PER_MS)
+    }
+
+    /// Takes the requests of one round, and the `heads` that it found.
+    pub fn push(
+        &mut self,
+        round: impl Iterator<Item = (Caller, Verified)>,
+        heads: &[(ShardId, Option<Head>)],
+    ) {
+        let (heads, mut places) = (Arc::from(heads), BTreeMap::new());
+        for (caller, request) in round {
+            let key @ (_, kind) = (request.reader(), Kind::of(&request));
+            let line = self.lines.entry(key).or_default();
+            let mut place = line.reads.len();
+            if kind != Kind::Page {
+                place = *places.entry((key, request.committee())).or_insert(place);
+            }
+            if place == line.reads.len() {
+                line.reads.push_back(Read { callers: vec![], request, heads: Arc::clone(&heads) });
+                self.turns.insert((line.due, key));
+            }
+            line.reads[place].callers.push(caller);
+            line.callers += 1;
+        }
+    }
+
+    /// Answers the reads whose lines have paid, as far as one step may.
+    pub fn advance(&mut self, host: &mut Host) -> Result<(), Stop> {
+        let (now, mut spent) = (host.clock(), 0);
+        while self.next_deadline() <= now && spent < BURST_BYTES {
+            let sharers = self.turns.len() as u64;
+            let (_, key @ (_, kind)) = self.turns.pop_first().expect("a line is due");
+            let line = self.lines.get_mut(&key).expect("each turn has a line");
+            let Read { callers, request, heads } = line.reads.pop_front().expect("it has a read");
+            let before = host.witness.read_cost();
+            let answer = or_busy(reads::answer(host, &request, &heads))?;
+            let own = if kind == Kind::Page { PAGE_BYTES } else { 0 };
+            let stored = host.witness.read_cost() - before;
+            let stored = if planted!("reads-of-the-ledger-are-free") { 0 } else { stored };
+            let cost = stored + own + CALLER_BYTES * callers.len() as u64;
+            spent += cost;
+            let least = (now * BYTES_PER_MS).saturating_sub(BURST_BYTES);
+            line.due = line.due.max(least) + sharers * cost;
+            line.callers -= callers.len();
+            self.turns.extend((!line.reads.is_empty()).then_some((line.due, key)));
+            callers.into_iter().for_each(|caller| host.reply(caller, answer.clone()));
+        }
+        Ok(())
+    }
+
+    /// Gives up on the reads whose callers' time is over, and forgets the lines that have paid.
+    pub fn give_up(&mut self, host: &mut Host) {
+        let now = host.clock();
+        self.lines.retain(|key, line| {
+            let is_late = |read: &mut Read| read.callers.iter().all(|it| now >= it.until);
+            while let Some(Read { callers, .. }) = line.reads.pop_front_if(is_late) {
+                line.callers -= callers.len();
+                callers.into_iter().for_each(|it| host.reply(it, Err(Unknown::Busy.into())));
+            }
+            if line.reads.is_empty() {
+                self.turns.remove(&(line.due, *key));
+            }
+            !line.reads.is_empty() || line.due > now * BYTES_PER_MS
+        });
     }
 }

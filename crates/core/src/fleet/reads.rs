@@ -19,6 +19,10 @@ use std::sync::Arc;
 
 /// Reading any epoch from the store costs as much as this many members do.
 const LEAST_SEATS: usize = 8;
+/// A list's page ends once its links have cost this much. A small epoch may have come by a large link.
+const MOST_BYTES_LISTED: u64 = 2 << 20;
+/// A page of a chain reads so many links at a time, and so at most that many which it has no room for.
+const LINKS_AT_ONCE: u64 = 8;
 /// The most records of holds that one read takes from the store. Past that, only the shard can tell.
 const MOST_HOLDS_READ: usize = 64;
 
@@ -43,6 +47,7 @@ pub(super) fn answer(
     };
     if let Request::Committees { key, after, limit } = &**request {
         return Ok(Ok(Reply::Committees(Box::new(list(
+            host,
             &views,
             unreachable,
             key.as_ref(),
@@ -73,12 +78,33 @@ pub(super) fn answer(
         return Ok(Ok(Reply::Committee(view)));
     };
     let first = from.max(1);
-    let links = view.links(&committee, first, first.saturating_add(u64::from(limit) - 1))?;
+    let links = links_of_a_page(view, &committee, first, limit)?;
     let link =
         |number: u64| links.get((number - first) as usize).cloned().ok_or(Unknown::Busy.into());
     let chain =
         Chain::page(first, limit, times, epoch.number(), link, |message| host.receipt(message));
     Ok(chain.map(|chain| Reply::Chain(Box::new(chain.with_births(&view.births())))))
+}
+
+/// Up to `limit` links from `first` on, or enough to fill a page.
+fn links_of_a_page(
+    view: &View,
+    committee: &Name,
+    first: u64,
+    limit: u32,
+) -> Result<Vec<Arc<Link>>, Stop> {
+    let newest = view.epoch_number(committee)?.unwrap_or(0);
+    let last = newest.min(first.saturating_add(u64::from(limit) - 1));
+    let (mut links, mut seats) = (Vec::new(), 0);
+    for from in (first..=last).step_by(LINKS_AT_ONCE as usize) {
+        let more = view.links(committee, from, last.min(from + LINKS_AT_ONCE - 1))?;
+        seats += more.iter().map(|link| link.size()).sum::<usize>();
+        links.extend(more);
+        if seats >= MAX_PAGE_SEATS {
+            break;
+        }
+    }
+    Ok(links)
 }
 
 /// The generation that a founding of `committee` must name.
@@ -121,25 +147,10 @@ fn revocation(host: &Host, view: &View<'_>, live: &Epoch) -> Result<Option<Revoc
     let may_be_unsearched = || {
         host.level >= since::RECORDED_HOLDS
             && live.may_have_had_safeguards()
-            && view.elders().any(|it| it == live.committee())
+            && view.is_elder(&live.committee())
     };
     let may_be_held = is_restored || view.has_had_reports(&live.committee()) || may_be_unsearched();
     Ok(may_be_held.then_some(Revocation::Unknown))
-}
-
-/// What it cost to make, in members read.
-pub(super) fn seats_in(answer: &Answer) -> usize {
-    const FIXED: usize = 32;
-    FIXED
-        + match answer {
-            // An empty page may have passed over as many seats as fill one.
-            Ok(Reply::Committees(page)) if page.epochs.is_empty() && page.next.is_some() => {
-                MAX_PAGE_SEATS
-            }
-            Ok(Reply::Committees(page)) => page.epochs.iter().map(|it| 8 + it.size()).sum(),
-            Ok(Reply::Chain(chain)) => 8 * chain.links.len() + chain.size(),
-            _ => 0,
-        }
 }
 
 /// The orders that made the roster, and the receipts that are stored with them.
@@ -182,6 +193,7 @@ pub(crate) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
 }
 
 fn list(
+    host: &Host,
     views: &[View<'_>],
     unreachable: Vec<ShardId>,
     key: Option<&PublicKey>,
@@ -192,12 +204,14 @@ fn list(
     let names = |view| names_in(view, key, scope, after).map(move |name| (name, view));
     let mut names = views.iter().map(names).kmerge_by(|a, b| a.0 < b.0).peekable();
     let (mut page, mut seats) = (Committees { epochs: Vec::new(), next: None, unreachable }, 0);
+    let most_cost = host.witness.read_cost() + MOST_BYTES_LISTED;
     while let Some((name, view)) = names.next() {
         let Some(epoch) = view.epoch(&name)? else { continue };
         // An epoch that does not hold the key costs as much to read, so a page may end with none.
         seats += epoch.size().max(LEAST_SEATS);
         page.epochs.extend(key.is_none_or(|key| epoch.holds(key)).then_some(epoch));
-        if page.epochs.len() == limit as usize || seats >= MAX_PAGE_SEATS {
+        let is_full = seats >= MAX_PAGE_SEATS || host.witness.read_cost() >= most_cost;
+        if page.epochs.len() == limit as usize || is_full {
             page.next = names.peek().map(|_| name);
             break;
         }

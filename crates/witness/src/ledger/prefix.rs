@@ -5,11 +5,10 @@
 
 use quorate_protocol::ShardId;
 use quorate_protocol::ledger::{Head, Record};
-use quorate_store::Store;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
-use super::format::Header;
+use super::format::{Header, Stored};
 use crate::Error;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -32,12 +31,17 @@ impl Prefix {
         Self { head, ticks: Ticks { all: head.length - index, run: 0 } }
     }
 
-    pub fn up_to_entry(store: &Store, shard: ShardId, index: u64) -> Result<Self, Error> {
+    pub fn up_to_entry(store: &impl Stored, shard: ShardId, index: u64) -> Result<Self, Error> {
         Ok(if index == 0 { Self::EMPTY } else { Header::read(store, shard, index)?.prefix(index) })
     }
 
     /// The prefix of that length. It reads least if the `known` ones are near, and one must reach it.
-    pub fn find(store: &Store, shard: ShardId, known: &[Self], length: u64) -> Result<Self, Error> {
+    pub fn find(
+        store: &impl Stored,
+        shard: ShardId,
+        known: &[Self],
+        length: u64,
+    ) -> Result<Self, Error> {
         let longer = known.iter().filter(|it| it.head.length >= length);
         let above = longer.min_by_key(|it| it.head.length).expect("one reaches it");
         if above.without_run().head.length <= length {

@@ -1,6 +1,5 @@
 //! Where each committee's reports are. They form a list on disk, so memory holds only its end.
 
-use super::directory::Directory;
 use super::format::{Entry, Header, Stored, unreadable};
 use super::view::{Chain, View};
 use crate::Error;
@@ -38,7 +37,7 @@ impl ListEnds {
     }
 }
 
-/// The part of a [`Directory`] that concerns reports.
+/// The part of a [`Directory`](super::directory::Directory) that concerns reports.
 #[derive(Default, Serialize)]
 pub(super) struct Reports {
     ends: ListEnds,
@@ -78,8 +77,16 @@ impl Reports {
 impl<'a> View<'a> {
     /// The committees that were founded before there were reports.
     pub fn elders(&self) -> impl Iterator<Item = Name> + 'a {
-        let Directory { reports, .. } = self.directory;
-        self.directory.committees(self.entries().min(reports.end_of_elders.unwrap_or(u64::MAX)))
+        self.directory.committees(self.end_of_elders())
+    }
+
+    /// Whether it is one of the [elders](Self::elders).
+    pub fn is_elder(&self, committee: &Name) -> bool {
+        self.directory.is_founded_within(committee, self.end_of_elders())
+    }
+
+    fn end_of_elders(&self) -> u64 {
+        self.entries().min(self.directory.reports.end_of_elders.unwrap_or(u64::MAX))
     }
 
     /// Whether a key has ever been reported in this committee, or proposed for revocation.

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use quorate_crypto::PublicKey;
 use quorate_protocol::ledger::{Head, Placement, Record};
 use quorate_protocol::{Birth, Epoch, EpochNumber, Generation, GenerationId, Link, Name, ShardId};
-use quorate_store::{Snapshot, Store};
+use quorate_store::Snapshot;
 
 use super::directory::{Directory, Place};
 use super::format::{Entry, Stored};
+use super::metered::Metered;
 use super::prefix::Prefix;
 use crate::Error;
 
@@ -19,7 +20,7 @@ use crate::Error;
 /// Methods that return a `Result` block on a few small reads.
 #[derive(Clone, Copy)]
 pub struct View<'a> {
-    pub(super) store: &'a Store,
+    pub(super) store: &'a Metered,
     pub(super) directory: &'a Directory,
     pub(super) shard: ShardId,
     pub(super) prefix: Prefix,
