@@ -10,7 +10,8 @@ use quorate_protocol::attestation::{
     Attestation, AttestedCommittee, AttestedDecision, AttestedDecisions,
 };
 use quorate_protocol::listing::ListedPage;
-use quorate_protocol::{Answer, NodeId, Reply, Request, Response, Unknown, Verified};
+use quorate_protocol::reply::Items;
+use quorate_protocol::{Answer, Failure, NodeId, Reply, Request, Response, Unknown, Verified};
 use quorate_shard::Ticket;
 
 /// A client's request that waits for its reads.
@@ -18,10 +19,38 @@ pub(crate) struct SignedRead {
     ticket: Ticket,
     request: Verified,
     /// One place for each read.
-    responses: Vec<Option<Response>>,
+    parts: Vec<Option<Part>>,
+    /// Who answered the first read. The client learns from this who leads its shard, as from that read itself.
+    served_by: NodeId,
     unanswered: usize,
     /// The reads that begin once all the others have their answers. They have the last places.
     later: Vec<Verified>,
+}
+
+/// What is kept of one read's answer while the others are awaited. The server has charged for no more than this,
+/// and an epoch can be a thousand times as large.
+#[derive(Clone)]
+enum Part {
+    Committee(AttestedCommittee),
+    Decision(AttestedDecision),
+    Page(Box<Items>),
+    Failed(Failure),
+}
+
+impl From<Answer> for Part {
+    fn from(answer: Answer) -> Self {
+        match answer {
+            Ok(Reply::Committee(view)) => Self::Committee((&view).into()),
+            Ok(Reply::Decision(view)) => Self::Decision((&*view).into()),
+            Ok(Reply::Items(page)) => Self::Page(page),
+            Ok(_) => Self::Failed(of_the_wrong_kind()),
+            Err(why) => Self::Failed(why),
+        }
+    }
+}
+
+fn of_the_wrong_kind() -> Failure {
+    Unknown::Disconnected { reason: "the reply is of the wrong kind".into() }.into()
 }
 
 impl Host {
@@ -44,11 +73,11 @@ impl Host {
             return Vec::new();
         }
         let unanswered = reads.len() + later.len();
-        let responses = vec![None; unanswered];
         let place = self.io.signed_reads.insert(SignedRead {
             ticket,
             request,
-            responses,
+            parts: vec![None; unanswered],
+            served_by: self.id(),
             unanswered,
             later,
         });
@@ -63,23 +92,24 @@ impl Host {
     /// Takes the answer to one read, and answers the client once it has them all.
     pub(crate) fn answer_part(&mut self, place: usize, nth: u32, response: Response) {
         let waiting = &mut self.io.signed_reads[place];
-        waiting.responses[nth as usize] = Some(response);
+        waiting.parts[nth as usize] = Some(response.answer.into());
+        if nth == 0 {
+            waiting.served_by = response.served_by;
+        }
         waiting.unanswered -= 1;
         if waiting.unanswered > waiting.later.len() {
             return;
         }
         if waiting.unanswered > 0 {
-            let first = (waiting.responses.len() - waiting.later.len()) as u32;
+            let first = (waiting.parts.len() - waiting.later.len()) as u32;
             let later = std::mem::take(&mut waiting.later);
             let parts = self.parts(place, first, later);
             return self.io.returned.extend(parts.into_iter().map(Into::into));
         }
-        let SignedRead { ticket, request, responses, .. } = self.io.signed_reads.remove(place);
-        let (answers, servers): (Vec<Answer>, Vec<NodeId>) =
-            responses.into_iter().flatten().map(|it| (it.answer, it.served_by)).unzip();
-        // The client learns from this who leads the shard of the first read, as from that read itself.
-        let response = Response { answer: self.sign(&request, answers), served_by: servers[0] };
-        self.io.outbox.output.responses.push((ticket, response));
+        let SignedRead { ticket, request, parts, served_by, .. } =
+            self.io.signed_reads.remove(place);
+        let answer = self.sign(&request, parts.into_iter().flatten().collect());
+        self.io.outbox.output.responses.push((ticket, Response { answer, served_by }));
     }
 
     /// A removed node leads until its shard has moved, and nobody acts on its receipts. So a member gives its own.
@@ -102,14 +132,14 @@ impl Host {
     }
 
     /// If no read has succeeded, the first one's failure is the answer.
-    fn sign(&self, request: &Request, mut answers: Vec<Answer>) -> Answer {
+    fn sign(&self, request: &Request, mut parts: Vec<Part>) -> Answer {
         let sign = |message: &[u8]| self.receipt(message);
-        let attested = Vec::from_iter(answers.iter().filter_map(|it| match it {
-            Ok(Reply::Committee(view)) => Some(AttestedCommittee::from(view)),
+        let attested = Vec::from_iter(parts.iter().filter_map(|it| match it {
+            Part::Committee(committee) => Some(*committee),
             _ => None,
         }));
-        let decisions = attested_decisions(&answers);
-        match (request, answers.swap_remove(0)) {
+        let decisions = attested_decisions(&parts);
+        match (request, parts.swap_remove(0)) {
             (Request::Attest { nonce, .. }, _) if !attested.is_empty() => {
                 let fleet = self.settings.stand_ins.restore.unwrap_or(self.network);
                 let version = self.witness.roster().version();
@@ -117,26 +147,23 @@ impl Host {
                     Attestation::new(fleet, *nonce, version, attested, decisions, sign);
                 Ok(Reply::Attestation(attestation.into()))
             }
-            (Request::Listing { scope, .. }, Ok(Reply::Items(items))) => {
+            (Request::Listing { scope, .. }, Part::Page(items)) => {
                 Ok(Reply::Listing(ListedPage::new(&self.network, **scope, *items, sign).into()))
             }
-            (_, Err(why)) => Err(why),
-            (_, Ok(_)) => {
-                Err(Unknown::Disconnected { reason: "the reply is of the wrong kind".into() }
-                    .into())
-            }
+            (_, Part::Failed(why)) => Err(why),
+            _ => Err(of_the_wrong_kind()),
         }
     }
 }
 
-/// Nothing unless one of the answers has the shard's clocks.
-fn attested_decisions(answers: &[Answer]) -> Option<AttestedDecisions> {
-    let dating = answers.iter().find_map(|it| match it {
-        Ok(Reply::Items(page)) => page.dating.as_ref(),
+/// Nothing unless one of the parts has the shard's clocks.
+fn attested_decisions(parts: &[Part]) -> Option<AttestedDecisions> {
+    let dating = parts.iter().find_map(|it| match it {
+        Part::Page(page) => page.dating.as_ref(),
         _ => None,
     })?;
-    let each = answers.iter().filter_map(|it| match it {
-        Ok(Reply::Decision(view)) => Some(AttestedDecision::from(&**view)),
+    let each = parts.iter().filter_map(|it| match it {
+        Part::Decision(decision) => Some(decision.clone()),
         _ => None,
     });
     Some(AttestedDecisions { now_ms: dating.now_ms, each: each.collect() })

@@ -173,7 +173,7 @@ impl Allowance {
 }
 
 /// Whether it is a rejection or a stop. A stop is signed as a withdrawal, and only the shard can tell the two apart.
-pub(crate) fn opposes_a_decision(request: &Request) -> bool {
+fn opposes_a_decision(request: &Request) -> bool {
     matches!(
         request,
         Request::Vote(Vote { subject: Subject::Decision, choice, .. })

@@ -13,6 +13,7 @@ use axum::http::Request;
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
 use quorate_flow::Asker;
+use quorate_planted::planted;
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -23,6 +24,9 @@ use std::{future::poll_fn, mem};
 /// The room is shared between threads, so it hears of changes in steps of this size. A connection's
 /// first step is paid for by its place.
 const STEP_BYTES: usize = 32 << 10;
+/// A connection that holds no more is never closed for its credential's quota, which a thief may have used up.
+/// A stop or a veto needs less, even with the largest payload.
+const MODEST_BYTES: usize = 512 << 10;
 /// What a connection reads in one turn. Twelve bytes can be a call.
 pub(crate) const READ_BYTES: usize = 64 << 10;
 const STRANGER_READ_BYTES: usize = 1 << 10;
@@ -236,10 +240,11 @@ impl Meter {
         if due < before {
             self.buffers.shrink(before - due);
         } else if due > before {
-            // Requests stop at the quota, so only what bypasses them can take it to twice that.
+            // Most requests stop at the quota, so only buffers and what serves a removal can take it to twice that.
             let is_allowed = |grant: &Arc<Grant>| {
                 let most = grant.terms.quota.memory_mib.map(|mib| (mib.get() as usize) << 21);
-                most.is_none_or(|most| grant.account.bytes() <= most)
+                due <= MODEST_BYTES && !planted!("quota-closes-a-stoppers-connection")
+                    || most.is_none_or(|most| grant.account.bytes() <= most)
             };
             if !(self.buffers.grow(due - before) && state.grant.as_ref().is_none_or(is_allowed)) {
                 self.buffers.evict();

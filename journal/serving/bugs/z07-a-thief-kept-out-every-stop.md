@@ -8,12 +8,19 @@
 
 **Fix.** One function now says whether a vote opposes a decision, and both places use it. The reads by which a stop finds its decision pass too: by reference, and through the history for an id's first digits. The list names every kind of request, so a new kind does not compile until it is placed.
 
+Attacking that fix showed two more ways for the same thief. Both use proposals, which pass `memory_mib`:
+
+- He could fill the node's `in_flight` with them, and the stop and its reads were then shed as `not_admitted`. While a credential's memory is used up, what its quota still lets through now shares the reserve that reports have. Each stream has an even part of that.
+- He could take the credential past twice its memory. The node then closed any of its connections whose buffers grew by 32 KiB, which a wallet's stop or a page can need. That rule now spares a connection that holds at most 512 KiB.
+
 **Why it is no new way to flood.** A stop gets what a rejection had, and a read of the history gets what a read of the open decisions had. Past `requests_per_s`, a connection has ten requests a second for all these kinds together.
 
 The server cannot tell a stop from an opener's withdrawal, or a stopper from a stranger, since it does not know the epoch. So the exemption cannot be kept for stoppers alone.
 
-**Tests.** `whoever_uses_up_a_quota_keeps_out_no_stop`, in [`quotas.rs`](../../../crates/server/tests/front/quotas.rs), fails with the planted bug `quota-keeps-out-a-stop`. `what_a_stop_needs_is_no_way_around_the_quota` counts what a thief gets of each kind. The tester's script now exits with 0: the first stop succeeds, and nothing is paid.
+**Tests.** `whoever_uses_up_a_quota_keeps_out_no_stop`, in [`quotas.rs`](../../../crates/server/tests/front/quotas.rs), fails with the planted bug `quota-keeps-out-a-stop`. The two tests that follow it fail with `flood-keeps-out-a-stop` and `quota-closes-a-stoppers-connection`. Those two ways were shown only in these tests, and not on separate processes. `what_a_stop_needs_is_no_way_around_the_quota` counts what a thief gets of each kind. The tester's script now exits with 0: the first stop succeeds, and nothing is paid. A copy of the script that stops by reference, or by twelve digits, does too.
 
-**Cost.** None for honest clients.
+**Cost.** None for honest clients. A credential can hold up to 512 KiB of buffers on each connection beyond its quota, where it was 32 KiB. That is 100 MiB for 200 connections, and stays within the node's `buffer_bytes`.
 
-**What is left.** A stop by an id's first digits reads the whole history, at ten pages a second while the quota is used up. A stop by the whole id or by the reference reads no page.
+**What is left.** A stop by an id's first digits reads the whole history, at ten pages a second while the quota is used up. A stop by the whole id or by the reference reads no page of it.
+
+Only `requests_per_s` and the node's own limits bound what the exempt requests hold. A thief with many connections can still fill the reserve with large rotations, as he could for reports. The reserve is also closed to a stop if the credential has no `memory_mib`, or one so large that the node is full first.

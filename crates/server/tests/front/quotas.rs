@@ -4,6 +4,7 @@ use crate::cluster::Cluster;
 use crate::credentials::{all_with, security, start, stop_time, token, two_tenants};
 use crate::fixtures::*;
 use crate::mock::*;
+use crate::overload::admitted_on;
 use quorate_protocol::reply::Items;
 use quorate_protocol::stream::Outcomes;
 use quorate_protocol::*;
@@ -176,6 +177,46 @@ async fn whoever_uses_up_a_quota_keeps_out_no_stop() {
         ticking.abort();
         tokio::time::resume();
     }
+}
+
+#[tokio::test]
+async fn whoever_fills_the_node_with_what_passes_the_quota_keeps_out_no_stop() {
+    let proposal = Request::Propose(proposal(&genesis()).into());
+    for flood in [proposal, vote_to(Choice::Withdraw)] {
+        let limits = ServerLimits { in_flight: 1600, streams: 16, ..Default::default() };
+        let node = acme_with(json!({"memory_mib": 2}), limits).await;
+        node.mock.hold();
+        let mut stopper = node.exchange_as(&token("acme")).await.unwrap();
+        let ticking = stop_time();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        ticking.abort();
+        tokio::time::resume();
+        let mut passed = Vec::new();
+        for _ in 0..4 {
+            let thief = node.exchange_as(&token("acme")).await.unwrap();
+            passed.push(admitted_on(&node, thief, flood.clone(), 800).await);
+        }
+        assert!(passed[3] <= 51, "a stream has more than its part of the reserve: {passed:?}");
+        let steps = steps_of_a_stop();
+        stopper.send(0, steps.iter().map(encoded).chain([Default::default()]));
+        assert_eq!(stopper.codes(1).await, [(6, "invalid")].into(), "beside {flood:?}");
+        node.mock.until_seen(passed.iter().sum::<usize>() + steps.len()).await;
+    }
+}
+
+#[tokio::test]
+async fn whoever_takes_a_credential_past_twice_its_memory_closes_no_stoppers_connection() {
+    let node = acme_with(json!({"memory_mib": 1}), ServerLimits::default()).await;
+    node.mock.script(|request| (!request.is_governance()).then(|| counted(0)));
+    let thief = node.exchange_as(&token("acme")).await.unwrap();
+    for sent in (20..=1500).step_by(20) {
+        thief.send(0, repeat_n(encoded(&Request::Propose(proposal(&genesis()).into())), 20));
+        node.mock.until_seen(sent).await;
+    }
+    let mut stopper = node.exchange_as(&token("acme")).await.unwrap();
+    // The second is as long as a wallet's stop of the largest payload.
+    stopper.send(0, [encoded(&vote_to(Choice::Withdraw)), vec![0; MAX_PAYLOAD_BYTES].into()]);
+    assert_eq!(stopper.codes(2).await, [(0, "done"), (1, "invalid")].into());
 }
 
 #[tokio::test]

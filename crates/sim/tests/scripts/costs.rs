@@ -148,6 +148,7 @@ impl Largest {
             Request::Attest {
                 nonce: Nonce::ZERO,
                 committees: vec![committee; attestation::MAX_ATTESTED],
+                decisions: Vec::new(),
             },
             Request::Listing { scope: scope.into(), limit },
         ]
@@ -238,4 +239,27 @@ fn a_page_of_a_long_chain_reads_little_that_it_has_no_room_for() {
     assert_eq!(Vec::from_iter(chain.links.iter().map(|it| it.epoch().number())), [2, 3]);
     let links_read = (it.read_cost() - before) / one_link;
     assert!(links_read < ROTATIONS * 2 / 3, "it read {links_read} links");
+}
+
+/// A leader answers with the very epoch that it holds, so the count of that shows who else keeps the answer.
+#[test]
+fn an_attestation_that_waits_for_one_committee_keeps_no_epoch_of_another() {
+    let mut script = Script::new(Scenario::calm(5, 3, 2));
+    script.turn_to(0);
+    let (awaited, away) = (script.name, script.replicas(0)[0]);
+    script.turn_to(1);
+    let leader = script.replicas(0)[0];
+    assert_ne!(leader, away, "one node leads both shards");
+    let epoch = script.view(leader).epoch;
+    assert!(Arc::ptr_eq(&epoch, &script.view(leader).epoch));
+    let (holders, until) = (Arc::strong_count(&epoch), script.world.now() + 60);
+    script.world.stalls.insert((away, leader), until);
+    let committees = [vec![script.name; attestation::MAX_ATTESTED - 1], vec![awaited]].concat();
+    let attest = Request::Attest { nonce: Nonce::ZERO, committees, decisions: Vec::new() };
+    script.world.submit(leader, 0, attest);
+    assert!(script.world.advance(until - 1).is_empty());
+    assert_eq!(Arc::strong_count(&epoch), holders);
+    let Ok(Reply::Attestation(attestation)) = script.next_answer() else { panic!("none came") };
+    assert_eq!(attestation.committees.len(), attestation::MAX_ATTESTED);
+    assert_eq!(attestation.committees[0].hash, epoch.hash());
 }
