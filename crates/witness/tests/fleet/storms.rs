@@ -191,6 +191,28 @@ fn a_storm_passes_although_its_collector_is_dead_or_deaf_or_mute() {
     }
 }
 
+/// Y103. With leading zones, the first zone is the block around the collector. A node may call 64 strangers at once.
+#[test]
+fn no_wave_waits_for_its_second_try_while_the_collectors_third_of_the_fleet_is_dead() {
+    let mut world = World::new(1, 600, 2);
+    world.always_storms = true;
+    let mut world = world.found();
+    let mut nodes = Vec::from_iter(world.nodes());
+    nodes.sort_by_key(|node| xxhash_rust::xxh3::xxh3_64(&node.to_le_bytes()));
+    let (dead, living) = nodes.split_at(200);
+    (0..2).for_each(|shard| world.elect(shard, living[399 - 200 * shard as usize]));
+    (0..2).for_each(|shard| _ = world.rotate_and_wait(shard));
+    dead.iter().for_each(|node| world.stop(*node));
+    world.run(3000);
+    let waits = Vec::from_iter((0..10).map(|nth| {
+        world.run(500);
+        tick(&mut world, nth % 2);
+        world.expect_within(5000, "the gate", |it| it.shards.iter().all(|it| it.is_at_rest()))
+    }));
+    // A second try comes after 900 ms, and a slow turn within 240.
+    assert!(waits.iter().all(|it| *it < 500), "{waits:?}");
+}
+
 /// Nearly every block has a slow disk, so none is complete. Relays used to linger for it at each level in turn.
 #[test]
 fn a_slow_disk_in_every_block_does_not_slow_a_rotation() {
