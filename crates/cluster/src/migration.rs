@@ -64,6 +64,9 @@ struct Review {
     reported: BTreeSet<Name>,
     /// The same under an earlier epoch, so it is level 8 that may hold them.
     reported_earlier: BTreeSet<Name>,
+    /// They are older than reports, and have had safeguards. Only their shard's log shows whether a revocation has
+    /// had to wait.
+    unreported: BTreeSet<Name>,
     /// Their fleet was restored, and they have not pardoned the loss since.
     unpardoned: BTreeSet<Name>,
     /// Why some nodes' ledgers could not be read.
@@ -93,6 +96,7 @@ impl Review {
         for (_, shard) in longest.into_values() {
             review.reported.extend(shard.reported);
             review.reported_earlier.extend(shard.reported_earlier);
+            review.unreported.extend(shard.unreported);
             review.unpardoned.extend(shard.unpardoned);
         }
         review
@@ -100,6 +104,7 @@ impl Review {
 
     fn of_shard(ledger: View<'_>, is_restored: bool) -> Result<Self> {
         let (mut review, since_restore) = (Self::default(), generations_since_restore(ledger));
+        let elders = BTreeSet::from_iter(ledger.elders());
         for name in ledger.committees().filter(|name| *name != Name::fleet()) {
             let Some(live) = ledger.epoch(&name)? else { continue };
             let reported = standing_reports(&live, ledger.reports(&live)?);
@@ -111,6 +116,9 @@ impl Review {
                     review.reported_earlier.insert(name);
                 }
             }
+            if elders.contains(&name) && has_had_safeguards(ledger, &live)? {
+                review.unreported.insert(name);
+            }
             if is_restored && !has_pardoned_the_restore(ledger, &live, since_restore.as_ref())? {
                 review.unpardoned.insert(name);
             }
@@ -121,7 +129,7 @@ impl Review {
 
 impl std::fmt::Display for Review {
     fn fmt(&self, to: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        for (names, until) in [
+        let held = [
             (&self.reported, "until it has revoked or pardoned the keys that are reported there"),
             (
                 &self.reported_earlier,
@@ -129,10 +137,16 @@ impl std::fmt::Display for Review {
                  if their reporters may have been a quorum under an earlier epoch",
             ),
             (
+                &self.unreported,
+                "if a quorum approved a revocation under a release before 0.8.0, and that has not executed. \
+                 The hold may begin only at `finish-upgrade`, and lasts until that key is revoked or pardoned",
+            ),
+            (
                 &self.unpardoned,
                 "unless it has rotated with `--pardon lost` since the restore, or was founded after it",
             ),
-        ] {
+        ];
+        for (names, until) in held {
             if !names.is_empty() {
                 let names = list(names);
                 writeln!(
@@ -147,13 +161,16 @@ impl std::fmt::Display for Review {
                 "WARNING: these ledgers could not be checked for what will be held: {why}"
             )?;
         }
-        if [&self.reported, &self.reported_earlier, &self.unpardoned].iter().all(|it| it.is_empty())
-            && self.unread.is_empty()
-        {
+        if held.iter().all(|(names, _)| names.is_empty()) && self.unread.is_empty() {
             writeln!(to, "As far as these nodes know, this holds no committee's approvals.")?;
         }
         Ok(())
     }
+}
+
+fn has_had_safeguards(ledger: View<'_>, live: &Epoch) -> Result<bool> {
+    let links = ledger.links(&live.committee(), 1, live.number())?;
+    Ok(links.iter().any(|it| it.epoch().config().safeguards.is_some()))
 }
 
 /// The shard's generations from its last restore on. Releases before 0.8.0 recorded no restore.

@@ -88,6 +88,17 @@ fn data_of_level_7_needs_no_migration() {
     }
 }
 
+/// Z71. Release 0.7.0 made no reports, so its ledgers do not show which revocations have had to wait.
+#[test]
+fn the_review_names_each_committee_from_before_reports_that_has_had_safeguards() {
+    let desk = unpack("v5-open");
+    configure(&desk);
+    let review = desk.exits(1, MIGRATE, "run this again with --yes");
+    assert!(!review.contains(NOTHING_HELD), "{review}");
+    let held = review.lines().find(|it| it.contains("HOLDS THE APPROVALS")).unwrap();
+    assert!(held.ends_with(": early, late"), "{review}");
+}
+
 #[test]
 fn the_review_names_the_committee_that_has_yet_to_pardon_a_restore() {
     let desk = unpack("v6-restored");
