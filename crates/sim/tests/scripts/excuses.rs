@@ -84,6 +84,31 @@ fn nine_nodes_serve_after_a_power_cut_without_one_that_is_long_dead_and_take_it_
     assert!(!script.serves_after_a_power_cut(&[8]));
 }
 
+/// Z70. The node was only cut off, so it is sure of every shard. One of those is down, and cannot take it back.
+#[test]
+fn no_node_is_reported_as_a_sure_witness_while_any_shard_excuses_it() {
+    let mut script = fleet_of(Scenario::calm(9, 3, 2));
+    let (fleets, shards) = (script.replicas(0), script.fleet(0).network.shards);
+    let others = shards[1 - Name::fleet().shard(2) as usize].replicas.clone();
+    let away = script.others(&[&fleets[..], &others].concat())[0];
+    let is_sure = |script: &mut Script| {
+        let fleet = script.fleet(fleets[0]);
+        assert_eq!(fleet.excused, [0; 0]);
+        fleet.reports.iter().any(|it| it.node == away && it.witness_sure)
+    };
+    script.world.isolate(&[away]);
+    script.world.sleep(EXCUSED_WITHIN_MS);
+    assert_eq!(script.fleet(fleets[0]).excused, [away]);
+    let down = Vec::from_iter(others.into_iter().filter(|it| !fleets.contains(it)).take(2));
+    script.cut_power(&down);
+    script.world.cuts.clear();
+    script.world.sleep(EXCUSED_WITHIN_MS);
+    assert!(!is_sure(&mut script));
+    script.start(&down);
+    script.world.sleep(EXCUSED_WITHIN_MS);
+    assert!(is_sure(&mut script));
+}
+
 #[test]
 fn three_hundred_nodes_serve_after_a_power_cut_without_ten() {
     let mut script = fleet_of(Scenario::calm(300, 5, 6));
