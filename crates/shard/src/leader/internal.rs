@@ -217,7 +217,7 @@ impl InternalCommands {
     pub fn next_deadline(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> u64 {
         let expiry =
             shard.state.next_deadline().and_then(|it| it.checked_sub(shard.time_reached(cx)));
-        let steps = [&self.lock_clock, &self.age_clock].map(ServiceClock::next_deadline);
+        let steps = [&self.lock_clock, &self.age_clock].map(|it| it.next_deadline(cx.clock()));
         let due =
             expiry.map(|span| cx.clock() + span).into_iter().chain(steps.into_iter().flatten());
         let due = due.chain([self.mark_at(shard, gate)]).chain(self.record_outcomes_at);

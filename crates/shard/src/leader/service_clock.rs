@@ -4,7 +4,14 @@
 //! start could have been answered: the log is applied, and the ledger witnessed, as far as they then
 //! reached, and a majority of the fleet has answered a read that began since.
 //!
-//! A slice that takes too long has met an outage, and counts for nothing. That outage began at some time
+//! The shard and the fleet are judged apart. A veto waits for the shard, so that must pass each *barrier* within a second.
+//! A slice that waits for the fleet sets one barrier after another, and begins a read with each.
+//!
+//! A veto does not wait for the fleet, and only needs a way in from there. Across regions, other committees' epochs make
+//! the gate and the read take seconds, with no fault at all. So a moment counts if the fleet is *heard* within a second of
+//! it, which is when the gate opens further or a read ends.
+//!
+//! A slice with a late barrier or a long silence has met an outage, and counts for nothing. That outage began at some time
 //! in the slice before, which is therefore taken back. So outages do not add up, however many there are.
 //!
 //! The slices are logged in *steps*. A leader that falls loses the step under way, so a step is a
@@ -20,8 +27,10 @@ use std::ops::RangeInclusive;
 
 /// A service that takes longer than this to answer is not counted as up. It is half of a request's
 /// patience, since a probe that starts just as a sync ends takes about half as long as the unluckiest request.
-const LONGEST_SLICE_MS: u64 = 1000;
-const SLICE_MS: u64 = LONGEST_SLICE_MS / 2;
+const LONGEST_WAIT_MS: u64 = 1000;
+const SLICE_MS: u64 = LONGEST_WAIT_MS / 2;
+/// A read may wait for another, and each takes up to three waves. This covers that among thousands of distant nodes.
+const LONGEST_SILENCE_MS: u64 = 4000;
 /// A change of leader loses at most one part in this many.
 const STEPS_IN_A_TENURE: u64 = 16;
 
@@ -32,8 +41,8 @@ pub(super) struct ServiceClock {
     /// The step under way, while the clock runs.
     step: Option<Step>,
     step_due_at: Option<u64>,
-    /// Whether the last advance gave a step.
-    is_due: bool,
+    /// When the last advance was, if it gave a step.
+    gave_step_at: Option<u64>,
 }
 
 /// What a clock's probes ask.
@@ -52,7 +61,7 @@ struct Step {
     /// The sum of its slices, but for the last. It is below zero if one that was logged is taken back.
     served_ms: i64,
     slice: Slice,
-    /// What the slice before that one counted for.
+    /// What an outage in that one would take back.
     last_ms: Millis,
 }
 
@@ -60,25 +69,92 @@ struct Slice {
     span: Span,
     /// What the slice waits for, or `None` if consensus would not begin a round.
     barrier: Option<Barrier>,
+    barrier_set_at: u64,
     ledger_length: u64,
+    /// When the slice began, or the gate last opened further.
+    gate_moved_at: u64,
+    heard: Heard,
+    /// How much of it lay over a second before the fleet was next heard.
+    unheard_ms: Millis,
+    had_long_silence: bool,
+}
+
+/// When the fleet was last heard, how far the gate was open then, and when the last finished read had begun.
+#[derive(Clone, Copy)]
+struct Heard {
+    at: u64,
+    witnessed: u64,
+    read_at: Option<u64>,
+}
+
+impl Heard {
+    fn now(cx: &Context<'_>, gate: &Gate, probe: Probe) -> Self {
+        let read_at = cx.fleet_read_at.get(&probe.ledger).copied();
+        Self { at: cx.clock(), witnessed: gate.witnessed().length, read_at }
+    }
+}
+
+impl Probe {
+    fn barrier(self, shard: &mut Replicated) -> Option<Barrier> {
+        match self.takes_round {
+            true => shard.begin_round(),
+            false => Some(Barrier::Entry(shard.raft.last_index())),
+        }
+    }
 }
 
 impl Slice {
-    fn begin(cx: &Context<'_>, shard: &mut Replicated, probe: Probe) -> Self {
-        let barrier = match probe.takes_round {
-            true => shard.begin_round(),
-            false => Some(Barrier::Entry(shard.raft.last_index())),
-        };
-        let ledger_length = shard.state.ledger().head().length;
-        Self { span: Span::begin(cx, shard), barrier, ledger_length }
+    fn begin(cx: &Context<'_>, shard: &mut Replicated, probe: Probe, heard: Heard) -> Self {
+        Self {
+            barrier: probe.barrier(shard),
+            barrier_set_at: cx.clock(),
+            span: Span::begin(cx, shard),
+            ledger_length: shard.state.ledger().head().length,
+            gate_moved_at: cx.clock(),
+            heard,
+            unheard_ms: 0,
+            had_long_silence: false,
+        }
     }
 
-    /// The next needs fresh readings of a quorum's clocks to start from.
-    fn may_end(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate, read: ShardId) -> bool {
-        self.barrier.is_none_or(|barrier| shard.has_passed(barrier))
-            && gate.witnessed().length >= self.ledger_length
-            && (cx.has_read_since(read, self.span.began_at) || planted!("lock-runs-while-cut-off"))
-            && shard.knows_the_time(cx)
+    /// Notes what the fleet has done since the last call. While the slice waits for that, it keeps probing the shard.
+    fn watch(&mut self, cx: &Context<'_>, shard: &mut Replicated, gate: &Gate, probe: Probe) {
+        let (now, news) = (cx.clock(), Heard::now(cx, gate, probe));
+        let is_gate_behind = self.heard.witnessed < self.ledger_length;
+        let silent_since = if is_gate_behind { self.gate_moved_at } else { self.heard.at };
+        self.had_long_silence |= now > silent_since + LONGEST_SILENCE_MS;
+        if news.witnessed != self.heard.witnessed {
+            self.gate_moved_at = now;
+        }
+        if (news.witnessed, news.read_at) != (self.heard.witnessed, self.heard.read_at) {
+            if !planted!("lock-counts-a-short-cut") {
+                self.unheard_ms += (now - self.heard.at).saturating_sub(LONGEST_WAIT_MS);
+            }
+            self.heard = news;
+        }
+        if now >= self.barrier_set_at + SLICE_MS
+            && !self.has_fleet_answered()
+            && self.has_shard_answered(cx, shard)
+            && !self.has_met_outage(cx)
+        {
+            (self.barrier, self.barrier_set_at) = (probe.barrier(shard), now);
+        }
+    }
+
+    fn has_fleet_answered(&self) -> bool {
+        self.heard.witnessed >= self.ledger_length
+            && (self.heard.read_at >= Some(self.span.began_at)
+                || planted!("lock-runs-while-cut-off"))
+    }
+
+    /// The next slice needs fresh readings of a quorum's clocks to start from.
+    fn has_shard_answered(&self, cx: &Context<'_>, shard: &Replicated) -> bool {
+        self.barrier.is_none_or(|barrier| shard.has_passed(barrier)) && shard.knows_the_time(cx)
+    }
+
+    fn may_end(&self, cx: &Context<'_>, shard: &Replicated) -> bool {
+        self.has_fleet_answered()
+            && self.has_shard_answered(cx, shard)
             && !self.awaits_clocks(cx, shard)
     }
 
@@ -89,13 +165,19 @@ impl Slice {
     }
 
     fn has_met_outage(&self, cx: &Context<'_>) -> bool {
-        self.barrier.is_none() || cx.clock() > self.span.began_at + LONGEST_SLICE_MS
+        self.barrier.is_none()
+            || cx.clock() > self.barrier_set_at + LONGEST_WAIT_MS
+            || self.had_long_silence && !planted!("lock-runs-while-cut-off")
+    }
+
+    fn served_ms(&self, cx: &Context<'_>, shard: &Replicated) -> Millis {
+        self.span.length_ms(cx, shard).saturating_sub(self.unheard_ms)
     }
 }
 
 impl Step {
-    fn begin(cx: &Context<'_>, shard: &mut Replicated, probe: Probe) -> Self {
-        let slice = Slice::begin(cx, shard, probe);
+    fn begin(cx: &Context<'_>, shard: &mut Replicated, probe: Probe, heard: Heard) -> Self {
+        let slice = Slice::begin(cx, shard, probe, heard);
         Self { probe, began_at: cx.clock(), served_ms: 0, slice, last_ms: 0 }
     }
 }
@@ -113,14 +195,17 @@ impl ServiceClock {
     ) -> Option<Millis> {
         let serving_since = *self.serving_since.get_or_insert(cx.clock());
         let under_way = self.step.take();
-        (self.step_due_at, self.is_due) = (None, false);
+        (self.step_due_at, self.gave_step_at) = (None, None);
         let (shortest_ms, longest_ms) = lengths_ms?.into_inner();
-        let step = self.step.insert(under_way.unwrap_or_else(|| Step::begin(cx, shard, probe)));
+        let afresh = Heard::now(cx, gate, probe);
+        let step =
+            self.step.insert(under_way.unwrap_or_else(|| Step::begin(cx, shard, probe, afresh)));
+        step.slice.watch(cx, shard, gate, probe);
         let share_ms = (step.began_at - serving_since) / STEPS_IN_A_TENURE;
         let due_at = step.began_at + share_ms.min(longest_ms).max(shortest_ms);
         self.step_due_at = Some(due_at);
         let (is_due, slice_ms) = (due_at <= cx.clock(), cx.clock() - step.slice.span.began_at);
-        if !is_due && slice_ms < SLICE_MS || !step.slice.may_end(cx, shard, gate, probe.ledger) {
+        if !is_due && slice_ms < SLICE_MS || !step.slice.may_end(cx, shard) {
             return None;
         }
         if step.slice.has_met_outage(cx) {
@@ -128,16 +213,17 @@ impl ServiceClock {
             step.served_ms -= doubted_ms as i64;
             // An entry at once would be as slow as the last, and leave no time in which to answer.
             step.began_at += doubted_ms + slice_ms;
+            step.slice.heard = afresh;
         } else {
-            let length_ms = step.slice.span.length_ms(cx, shard);
+            let length_ms = step.slice.served_ms(cx, shard);
             let served_ms = step.served_ms + length_ms as i64;
-            self.is_due = is_due && served_ms >= 0;
-            if self.is_due {
+            if is_due && served_ms >= 0 {
+                self.gave_step_at = Some(cx.clock());
                 return Some(served_ms as Millis);
             }
-            (step.served_ms, step.last_ms) = (served_ms, length_ms);
+            (step.served_ms, step.last_ms) = (served_ms, length_ms.min(LONGEST_WAIT_MS));
         }
-        step.slice = Slice::begin(cx, shard, probe);
+        step.slice = Slice::begin(cx, shard, probe, step.slice.heard);
         None
     }
 
@@ -148,21 +234,25 @@ impl ServiceClock {
 
     /// The next step begins as the last is sealed, so no time is counted twice, and none is dropped.
     pub fn logged(&mut self, cx: &Context<'_>, shard: &mut Replicated) {
-        if std::mem::take(&mut self.is_due)
+        if let Some(gave_step_at) = self.gave_step_at.take()
             && let Some(step) = &mut self.step
         {
-            let last_ms = step.slice.span.length_ms(cx, shard).min(LONGEST_SLICE_MS);
-            *step = Step { last_ms, ..Step::begin(cx, shard, step.probe) };
+            let last_ms = step.slice.served_ms(cx, shard).min(LONGEST_WAIT_MS);
+            // The time since then is in no step, so it is no silence either.
+            let at = step.slice.heard.at + (cx.clock() - gave_step_at);
+            let heard = Heard { at, ..step.slice.heard };
+            *step = Step { last_ms, ..Step::begin(cx, shard, step.probe, heard) };
             self.step_due_at = None;
         }
     }
 
-    /// When the slice began that is under way.
+    /// When the last barrier was set. Each comes with a read of the fleet.
     pub fn probes_since(&self) -> Option<u64> {
-        Some(self.step.as_ref()?.slice.span.began_at)
+        Some(self.step.as_ref()?.slice.barrier_set_at)
     }
 
-    pub fn next_deadline(&self) -> Option<u64> {
-        Some(self.step_due_at?.min(self.probes_since()? + SLICE_MS))
+    pub fn next_deadline(&self, now: u64) -> Option<u64> {
+        let due = [self.step_due_at?, self.probes_since()? + SLICE_MS];
+        due.into_iter().filter(|at| *at > now).min()
     }
 }

@@ -1,5 +1,7 @@
 //! A lock's clock runs exactly while the service does.
 
+mod regions;
+
 use crate::items::{Item, outcome_of};
 use crate::script::{Script, signer};
 use quorate_protocol::reply::Outcome;
@@ -39,22 +41,22 @@ pub fn found_neighbour(script: &mut Script, name: &str, safeguards: Option<Safeg
 
 /// A neighbour's proposal to change nothing, and a vote on it.
 pub fn drill(script: &mut Script, live: &Epoch, choice: Choice) -> (Request, Request) {
-    let (key, deadline_ms) = (operator(7).0, script.world.time_of_day() + 10 * MINUTE_MS);
-    let nonce = Nonce(script.world.rng.random());
+    let (deadline_ms, nonce) =
+        (script.world.time_of_day() + 10 * MINUTE_MS, script.world.rng.random());
     let node = script.world.ids().find(|id| script.world.is_up(*id)).unwrap();
     let read = script.insist(node, Request::Committee { committee: live.committee() });
     let Ok(Reply::Committee(view)) = read else { panic!("{read:?}") };
-    let proposal = Proposal {
-        next: Arc::new(live.successor(live.config().clone()).unwrap()),
-        proposer: key.public_key(),
-        terms: Terms {
-            generation: view.generation,
-            generation_id: view.generation_id,
-            nonce,
-            submit_by_ms: deadline_ms,
-            deadline_ms,
-        },
-    };
+    sign_drill(live, terms_in(&view, Nonce(nonce), deadline_ms), choice)
+}
+
+fn terms_in(view: &reply::CommitteeView, nonce: Nonce, deadline_ms: Millis) -> Terms {
+    let (generation, generation_id) = (view.generation, view.generation_id);
+    Terms { generation, generation_id, nonce, submit_by_ms: deadline_ms, deadline_ms }
+}
+
+fn sign_drill(live: &Epoch, terms: Terms, choice: Choice) -> (Request, Request) {
+    let (key, next) = (operator(7).0, Arc::new(live.successor(live.config().clone()).unwrap()));
+    let proposal = Proposal { next, proposer: key.public_key(), terms };
     let vote = Vote::sign(Subject::Proposal, live, proposal.id(), choice, key);
     (Request::Propose(proposal.sign(key).into()), Request::Vote(vote))
 }

@@ -1,0 +1,158 @@
+//! Z72. Across regions a neighbour's rotation takes the fleet over a second, and that is no outage.
+
+use super::*;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+const THREE_CONTINENTS: [u64; 3] = [70, 140, 200];
+
+fn spread(nodes: u32, shards: u32) -> Scenario {
+    let calm = Scenario::calm(nodes, 5, shards);
+    Scenario { zone_trips_ms: THREE_CONTINENTS, sync_ms: 5, refusals: false, ..calm }
+}
+
+/// Committees of the script's shard that read their epoch and rotate, over and over. Each one's ticket is its place.
+struct Neighbours {
+    node: NodeId,
+    rest_ms: u64,
+    /// Each with the vote that its proposal awaits.
+    each: Vec<(Name, Option<Request>)>,
+    rotations: u64,
+}
+
+impl Neighbours {
+    fn begin(script: &mut Script, node: NodeId, count: usize, rest_ms: u64) -> Self {
+        let (shards, own) = (script.world.scenario.shards, script.name);
+        let names = (0..).map(|at| format!("neighbour{at}").parse::<Name>().unwrap());
+        let names = names.filter(|it| it.shard(shards) == own.shard(shards)).take(count);
+        let found = |it: Name| (found_neighbour(script, &it.to_string(), None).committee(), None);
+        let each = Vec::from_iter(names.map(found));
+        for (ticket, &(committee, _)) in (0..).zip(&each) {
+            script.world.submit_after(150 * ticket, node, ticket, Request::Committee { committee });
+        }
+        Self { node, rest_ms, each, rotations: 0 }
+    }
+
+    fn run(&mut self, script: &mut Script, span_ms: u64) {
+        let (until, world) = (script.world.now() + span_ms, &mut script.world);
+        while world.now() < until {
+            for (ticket, answer) in world.advance(until) {
+                let (committee, vote) = &mut self.each[ticket as usize];
+                let read = Request::Committee { committee: *committee };
+                let (after_ms, next) = match answer {
+                    Ok(Reply::Committee(view)) => {
+                        let nonce = Nonce(world.rng.random());
+                        let terms = terms_in(&view, nonce, world.time_of_day() + MINUTE_MS);
+                        let (proposal, approval) = sign_drill(&view.epoch, terms, Choice::Approve);
+                        *vote = Some(approval);
+                        (0, proposal)
+                    }
+                    Ok(Reply::Proposal(view)) if view.outcome == Outcome::Executed => {
+                        self.rotations += 1;
+                        (self.rest_ms, read)
+                    }
+                    _ => (0, vote.take().unwrap_or(read)),
+                };
+                world.submit_after(after_ms, self.node, ticket, next);
+            }
+        }
+    }
+}
+
+/// How long a lock of `delay_ms` takes beside so many neighbours, which rest for so long after each rotation.
+fn ms_of_a_lock(scenario: Scenario, delay_ms: Millis, count: usize, rest_ms: u64) -> u64 {
+    let (mut script, replicas) = locked(scenario, delay_ms);
+    script.world.keep_frames_in_order();
+    let mut neighbours = Neighbours::begin(&mut script, replicas[0], count, rest_ms);
+    neighbours.run(&mut script, 3000);
+    let takeover = begin_takeover(&mut script, replicas[0]);
+    let began = script.world.now();
+    while script.outcome(replicas[0], &takeover) == Ok(Outcome::Open) {
+        assert!(script.world.now() < began + 5 * delay_ms, "the lock stands still");
+        neighbours.run(&mut script, 200);
+    }
+    assert_eq!(script.outcome(replicas[0], &takeover), Ok(Outcome::Executed));
+    assert!(neighbours.rotations >= 3 * count as u64, "{} rotations", neighbours.rotations);
+    script.world.now() - began
+}
+
+#[test]
+fn a_lock_opens_on_time_though_its_neighbours_rotate_across_three_continents() {
+    let took_ms = ms_of_a_lock(spread(12, 1), 20_000, 3, 0);
+    println!("it took {took_ms} ms");
+    assert!((20_000..26_000).contains(&took_ms), "a lock of 20 s took {took_ms} ms");
+}
+
+#[test]
+fn a_lock_takes_under_twice_its_delay_whatever_the_regions_and_the_neighbours() {
+    for seed in 0..12 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut draw = |count: usize| rng.random_range(0..count);
+        let (nodes, rest_ms) = ([9, 15, 39, 90][seed as usize % 4], [0, 500, 1500][draw(3)]);
+        let zone_trips_ms = [THREE_CONTINENTS, [200, 140, 70], [40, 80, 100]][draw(3)];
+        let leading_zones =
+            ["zone0", "zone1"][..[0, 0, 2][draw(3)]].iter().map(|it| it.to_string());
+        let scenario =
+            Scenario { zone_trips_ms, leading_zones: leading_zones.collect(), ..spread(nodes, 1) };
+        let took_ms = ms_of_a_lock(scenario, 10_000, 1 + draw(6), rest_ms);
+        println!("seed {seed}: {nodes} nodes at {zone_trips_ms:?}, {took_ms} ms");
+        assert!((10_000..20_000).contains(&took_ms), "seed {seed}: {took_ms} ms");
+    }
+}
+
+/// Every shard reads the fleet committee's ledger, so that one's neighbours concern them all.
+#[test]
+fn a_retention_passes_though_the_fleet_committees_neighbours_rotate_across_three_continents() {
+    for is_beside_them in [true, false] {
+        let mut scenario = Scenario { retention_ms: Some(20_000), ..spread(12, 2) };
+        scenario.tuning.checkpoint_ms = 1000;
+        let mut script = Script::new(scenario);
+        let node = script.replicas(0)[0];
+        let mut neighbours = Neighbours::begin(&mut script, node, 3, 0);
+        if !is_beside_them {
+            script.turn_to(1 - script.name.shard(2));
+        }
+        let (began, item) = (script.world.now(), script.approved(node));
+        while script.outcome(node, &item) == Ok(Outcome::Approved) {
+            assert!(script.world.now() < began + 45_000, "the retention stands still");
+            neighbours.run(&mut script, 1000);
+        }
+        println!("it was kept for {} ms", script.world.now() - began);
+        assert_eq!(script.outcome(node, &item), Err(Refusal::PastRetention));
+        assert!(script.world.now() >= began + 20_000 && neighbours.rotations >= 10);
+    }
+}
+
+/// The shard itself answers throughout, and no cut is long enough to be taken for an outage.
+#[test]
+fn only_the_last_second_of_a_short_cut_from_the_fleet_counts() {
+    for scenario in [Scenario::calm(12, 5, 1), spread(12, 1)] {
+        let (mut script, replicas) = locked(scenario, MINUTE_MS);
+        let takeover = begin_takeover(&mut script, replicas[0]);
+        let outsiders = script.others(&replicas);
+        for _ in 0..28 {
+            script.world.isolate(&outsiders);
+            script.world.sleep(2000);
+            script.world.cuts.clear();
+            script.world.sleep(1000);
+        }
+        assert_eq!(script.send(outsiders[0], takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
+    }
+}
+
+/// Each cut is short, and the whole shard stalls in the midst of it.
+#[test]
+fn a_lock_stands_still_while_its_shard_stalls_during_slow_reads_of_the_fleet() {
+    let (mut script, replicas) = locked(Scenario::calm(7, 3, 1), 10_000);
+    let takeover = begin_takeover(&mut script, replicas[0]);
+    for _ in 0..30 {
+        script.world.isolate(&replicas);
+        script.world.sleep(700);
+        let until = script.world.now() + 1600;
+        replicas.iter().for_each(|it| script.world.machine(*it).paused_until = until);
+        script.world.sleep(1700);
+        script.world.cuts.clear();
+        script.world.sleep(100);
+    }
+    assert_eq!(script.send(replicas[0], takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
+}
