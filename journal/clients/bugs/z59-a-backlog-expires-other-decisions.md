@@ -12,4 +12,4 @@
 
 **Test.** `a_late_decision_waits_for_no_backlog_of_another_committee` in [`open_bugs.rs`](../../../crates/quorate/tests/users/open_bugs.rs). It goes by the order in which the policy is asked. It is expected to fail.
 
-The same report had `signer --once` time out behind its own downloads. That is [V23](v23-a-single-run-fetched-everything-at-once.md), which is mended, and its first case now passes on real processes.
+The same report had `signer --once` time out behind its own downloads. That is [V23](v23-a-single-run-fetched-everything-at-once.md). Its first case now passes on real processes, but [mixed sizes still fail](y113-a-single-run-floods-its-link-after-small-decisions.md).

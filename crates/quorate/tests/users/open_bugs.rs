@@ -1,14 +1,14 @@
-//! Bugs of clients and daemons that are still open.
+//! Bugs of clients, daemons and commands that are still open.
 
 use crate::backup::connect;
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use crate::executor::until;
 use crate::new_values::serve_relay;
 use quorate_api::pb::{self, reply::Kind, response::Answer};
-use quorate_protocol::{Open, Payload, Request};
-use serde_json::json;
-use std::sync::Mutex;
-use std::time::Duration;
+use quorate_protocol::{Id, Open, Payload, Request, checked};
+use serde_json::{Value, json};
+use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 
 const QUORUM: &str = "--approve -k alice.key -k bob.key";
@@ -119,8 +119,84 @@ fn an_idle_node_with_a_fast_clock_takes_fresh_opens() {
         };
         json!({"open": open.sign(&key)})
     };
-    desk.write("batch.json", serde_json::Value::from_iter((0..1000).map(open)).to_string());
+    desk.write("batch.json", Value::from_iter((0..1000).map(open)).to_string());
     let post = "curl -fs -H 'content-type: application/json' --data-binary @batch.json";
     let shed = desk.ok(&format!("{post} {url}/v1/batch")).matches("\"not_admitted\"").count();
     assert!(shed < 500, "open bug Z75: it refused {shed} opens of 1,000");
+}
+
+/// The watch's state is made what it is once the fleet has resumed a snapshot from before a veto: it has told
+/// of that veto, and stands at an event that the shard has never had.
+#[test]
+#[should_panic(expected = "open bug Y112: ")]
+fn a_watch_tells_of_a_gap_if_a_vetoed_takeover_waits_again() {
+    const WATCH: &str = "quorate watch treasury --state watch.json --json";
+    let desk = treasury(ONE_NODE);
+    desk.json(&format!("quorate rotation propose treasury --rotation-delay 2d {QUORUM}"));
+    desk.ok(&format!("{WATCH} --count 0"));
+    let id = desk.id(&format!("quorate rotation propose treasury --drill {QUORUM}"));
+    desk.exits(0, &format!("{WATCH} --count 2"), "waiting");
+    let mut state: Value = checked::open(&desk.read("watch.json")).unwrap().value;
+    let lane = &mut state["position"][0];
+    lane[1]["after"]["hash"] = (lane[1]["after"]["hash"].as_u64().unwrap() ^ 1).into();
+    lane[2]["items"][&id]["told"] = "vetoed".into();
+    desk.write("watch.json", checked::seal(&state));
+
+    let mut watch = Running::start(&desk, WATCH);
+    let mut told = vec![watch.next()];
+    let last = desk.id("quorate decision open treasury last");
+    while told.iter().all(|it| it["missing"].is_null() && it["change"]["item"]["id"] != last) {
+        told.push(watch.next());
+    }
+    let has_gap = told.iter().any(|it| !it["missing"].is_null());
+    assert!(has_gap || told.iter().any(|it| it["change"]["item"]["id"] == id), "{told:?}");
+    assert!(has_gap, "open bug Y112: it only repeats what it had told: {}", json!(told));
+}
+
+/// A fetch that gets no answer within the timeout stands for one behind too many others on a slow link.
+#[test]
+#[should_panic(expected = "open bug Y113: ")]
+fn a_single_run_fetches_again_what_has_timed_out() {
+    static CROWDED: OnceLock<(Id, Instant)> = OnceLock::new();
+    let desk = treasury(ONE_NODE);
+    let ids = ["a", "b", "c"]
+        .map(|it| desk.id(&format!("quorate decision open treasury {it} --approve")));
+    let passes = |it: &Request| {
+        let Request::Certificate { id, .. } = it else { return true };
+        let (crowded, since) = CROWDED.get_or_init(|| (*id, Instant::now()));
+        id != crowded || since.elapsed() > Duration::from_secs(6)
+    };
+    let _link = serve_relay(&desk, "link.toml", passes, |_| ());
+    let (_, said) =
+        desk.run("quorate signer -p bob --once --timeout 5s -c link.toml -- echo approve");
+    let is_open = |id: &String| {
+        desk.json(&format!("quorate decision show treasury {id}"))["outcome"] == "open"
+    };
+    assert!(!ids.iter().any(is_open), "open bug Y113: it leaves one unsigned: {said}");
+}
+
+/// `cluster revive --fleet` makes such a node. While it leads, its shard gives no certificate from the shelf.
+#[test]
+#[should_panic(expected = "open bug Y122: ")]
+fn a_node_that_lacks_the_shelf_leaves_the_lead_to_one_that_has_it() {
+    let desk = treasury("--nodes 3 --shards 1 --threads 1");
+    let store = |name| format!("[stores.{name}]\nkind = 'directory'\npath = '{name}'\n");
+    desk.write("shelf.toml", format!("key_file = 'shelf.key'\n{}{}", store("a"), store("b")));
+    desk.ok("mkdir a b && quorate fleet shelf new-key --out shelf.key");
+    let preferred = desk.cluster().charter().roster().founding_replicas(0)[0];
+    for node in (0..3).filter(|it| *it != preferred) {
+        desk.ok(&format!(
+            "sed -i \"1i shelf_file = '../../../shelf.toml'\" net/nodes/{node}/node.toml"
+        ));
+    }
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    desk.json("quorate fleet shelf order --window 7d -k net/fleet/operator.key --timeout 60s");
+    let metrics = format!("curl -fs {}/metrics", desk.cluster().node(preferred).unwrap().http);
+    let shows = |metric: &str| desk.run(&metrics).1.contains(&format!("\n{metric} 1\n"));
+    until("it knows what it lacks", || shows("quorate_shelf_unconfigured"));
+    let leading_s = (0..60).filter(|_| {
+        std::thread::sleep(Duration::from_secs(1));
+        shows("quorate_replicas_leading")
+    });
+    assert!(leading_s.take(10).count() < 10, "open bug Y122: it has led for ten seconds");
 }

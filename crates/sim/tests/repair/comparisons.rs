@@ -11,7 +11,7 @@ use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Failure, Id, NodeId, Reply, Request};
 use quorate_sim::foreign::{at_another_time, without_the_vote};
-use quorate_sim::{LEVEL_OF_OLD_DATA, Scenario, Stores};
+use quorate_sim::{LEVEL_OF_OLD_DATA, Lane, Scenario, Stores};
 use quorate_store::Disk;
 
 /// Whichever node leads, it is in one of these.
@@ -195,15 +195,14 @@ fn a_new_leader_does_not_take_a_lagging_replica_for_one_that_lacks_the_entry() {
     }
 }
 
-/// The spoilt nodes have lost their checkpoints, and so cannot start their replicas.
-#[test]
-fn nor_does_a_replica_that_computes_its_checkpoint_again() {
-    let (truth, spoilt, lagging, sound) = (Voted::truth(true), [3, 4], 2, [0, 1]);
+/// The spoilt nodes have lost their checkpoints, and so cannot start their replicas. Node 2 has missed some
+/// terms. All nodes are down.
+fn closed_beside_a_lagging_replica(spoilt: [NodeId; 2]) -> Voted {
     let mut voted = Voted::new(true);
     voted.spoil(&spoilt, without_the_vote);
     voted.fleet.migrate();
     let aged = &mut voted.fleet.aged;
-    aged.script.cut_power(&[lagging]);
+    aged.script.cut_power(&[2]);
     for node in [0, 1, 3, 4] {
         aged.script.cut_power(&[node]);
         aged.script.start(&[node]);
@@ -213,6 +212,14 @@ fn nor_does_a_replica_that_computes_its_checkpoint_again() {
     aged.script.world.sleep(60_000);
     aged.script.cut_power(&ALL);
     spoilt.into_iter().for_each(|node| aged.lose_files(node, ".checkpoint"));
+    voted
+}
+
+#[test]
+fn nor_does_a_replica_that_computes_its_checkpoint_again() {
+    let (truth, spoilt, sound) = (Voted::truth(true), [3, 4], [0, 1]);
+    let mut voted = closed_beside_a_lagging_replica(spoilt);
+    let aged = &mut voted.fleet.aged;
     aged.script.start(&[2, 3, 4]);
     aged.script.world.sleep(60_000);
     for node in spoilt {
@@ -220,6 +227,60 @@ fn nor_does_a_replica_that_computes_its_checkpoint_again() {
     }
     aged.script.start(&sound);
     voted.assert_only(&truth, &spoilt);
+}
+
+/// No peer is silent here, and the lagging one is the only one with the true entry.
+#[test]
+#[should_panic(expected = "open bug Y123: ")]
+fn a_closed_replica_believes_no_foreign_entry_beside_empty_disks() {
+    let mut voted = closed_beside_a_lagging_replica([3, 4]);
+    let aged = &mut voted.fleet.aged;
+    [0, 1].into_iter().for_each(|node| aged.disk(node).wipe());
+    aged.script.start(&ALL);
+    aged.script.world.sleep(60_000);
+    let stopped = aged.script.world.machine(2).stopped.take();
+    let request = voted.request();
+    let outcome = match voted.fleet.aged.script.world.call(4, request) {
+        Ok(Reply::Certificate(it)) => Some(Ok(it.outcome)),
+        Err(Failure::Refused(why)) => Some(Err(why)),
+        _ => None,
+    };
+    let is_sound = stopped.is_none() && matches!(outcome, None | Some(Ok(Outcome::Approved)));
+    assert!(
+        is_sound,
+        "open bug Y123: it reads {outcome:?}, and the true copy's node has met {stopped:?}"
+    );
+}
+
+/// A peer's answer has 256 entries, which takes two seconds at 8 ms a read. The second certificate needs no more
+/// than two answers, and waits behind the repeats of the first one's question.
+#[test]
+#[should_panic(expected = "open bug Y105: ")]
+fn one_old_certificate_floods_no_slow_disk() {
+    let mut fleet = Fleet::of_level_6(0);
+    fleet.migrate();
+    let Aged { script, approved } = &mut fleet.aged;
+    // A restart makes them forget what they have compared.
+    script.cut_power(&ALL);
+    script.start(&ALL);
+    script.world.sleep(10_000);
+    let leader = script.replicas(0)[0];
+    for node in script.others(&[leader]) {
+        let machine = script.world.machine(node);
+        machine.slow_lanes_ms.insert(Lane::Reader, 2000);
+        machine.queues_slow_jobs = true;
+    }
+    let waits_ms = [approved[100], approved[0]].map(|id| {
+        let (began, committee) = (script.world.now(), script.name);
+        let request = Request::Certificate { committee, id, generation_id: None, times: true };
+        while script.world.now() < began + 25_000
+            && script.world.call(leader, request.clone()).is_err()
+        {
+            script.world.sleep(200);
+        }
+        script.world.now() - began
+    });
+    assert!(waits_ms.iter().all(|it| *it < 8000), "open bug Y105: they took {waits_ms:?} ms");
 }
 
 /// Its followers have nothing to compare with, and share its position only once it has sent them its log.
