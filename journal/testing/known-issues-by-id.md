@@ -49,6 +49,49 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | None | With thousands of nodes on one machine, a founding takes over a minute, and rival proposals hold requests up for half a minute. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | V32 | Two nodes keep an unused copy of a shard, which takes room on their disks. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | V33 | A ready node keeps the file `log/unvetted`, and so checks its whole log again at each start. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | No |
+| Y101 | A committee is at a copy's epoch, and its approvals read `interrupted`, after one node started on a disk of that copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
+| Y102 | Live nodes stop as written off, and their shard is lost, after a write-off was undone by putting all disks back. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
+| Y123 | Confirmed approvals read `interrupted` in a fleet that was migrated from 0.8.0 or earlier. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
+| Z35 | A revocation is undone after snapshots were put back on most nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
+| Z5 | A vault pays one reference twice. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
+| Z4 | A reference that was paid gets a verified `never`, or is paid again. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | No |
+| Z38 | Two fleets approve the same reference after a restore. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | No |
+| Y111 | An executor or a library's feed goes on paying lost approvals for up to a minute, even after a freeze that was lost with them. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | No |
+| Z53 | A payer of 0.9.0 pays an approval by a key that left in a freeze. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
+| Z50 | `verify` calls an export complete although an approval is missing. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Z51 | A request that was reported as refused takes effect later. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Z53 | A feed or an executor passes over an approval, and tells of no gap. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Y112 | A vetoed takeover executes, and a webhook's receiver hears of nothing before that. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Z6 | A payment reads `paid` or `failed` by a block that the chain has undone. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
+| Z55 | An audit dates a decision too early, by up to its whole life. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Z55 | A rotation that has executed reads `interrupted`. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Y104 | Nothing serves, no node reports a fork, and `fleet recover` blames disks or links. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
+| Z74 | Every shard waits after a power cut that came just after `fleet add`. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
+| Y122 | Old certificates stay `busy`, and exports fail, after a machine was revived or added. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
+| Z2 | The gate's SoftHSM token no longer opens. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
+| Z59 | A signer lets one committee's short decisions expire, while it signs other committees' backlog. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
+| Z83 | A fleet of 3,000 nodes holds requests for up to 48 s at twice the peak, which 300 nodes carry on the same machines. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Z80 | In a large fleet, nodes with no replica use two thirds of the CPU, and sync about 13 times a second. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
+| Z81 | A calm fleet has many elections, and sheds some opens. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
+| Z75 | An idle node refuses most of a batch of opens, and says that it is overloaded. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
+| Z19 | `key revoke --freeze --reject-opened` exits with 10, although the key is stopped. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
+| Z19 | `quorate payment` exits with 1 while the relay is down, and `decision trace` exits with 6 for a committee that is no vault. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
+| Z61 | The console shows a change of policy as two hashes. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| Z61 | A link to the page fails with "Expected 40 bytes". | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
+| Z61 | The page does not say who can veto, its history shows no amounts, and a withdrawn token reads as an outage. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| Z60 | A Python or TypeScript feed with a large `approvals_per_page` gives nothing through nginx. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
+| Z60 | A running client or signer leaves its balancer, and dials nodes that it cannot reach. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
+| Y113 | `signer --once` exits with 6 on a slow link, and leaves large decisions unsigned. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
+| Z14 | A signed transfer is not mined, and the vault's later ones wait behind it. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | No |
+| Z14 | A transfer on a rollup costs more than its `max_fee`. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | No |
+| Z73 | Lists of committees, foundings and time locks wait after the first leading zone has stopped. With 300 nodes that takes 44 s at each node, and by calculation minutes with 3,000. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
+| Z82 | After a zone's loss, some requests of the Rust client wait for 4 to 11 s. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
+| Y105 | In a fleet that was migrated from 0.8.0, old certificates with times take seconds or stay `busy`, and leaders change. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
+| Z84 | After a power cut, 3,000 nodes are ready only 17 s after the last has started. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Z31 | A shard's log grows on every node, and the status says that a store lacks a pack. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
+| Z40 | Disks fill in spite of a shelf, and the status says that a decision has long been open. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
+| Z7 | A stop is late or is refused, while a thief shares your API token. | [It takes longer to stop a thief or a hostile member](../../docs/known-issues.md#it-takes-longer-to-stop-a-thief-or-a-hostile-member) | No |
+| Z76 | A replica stayed unsure for 150 s, once. | [What is only suspected](../../docs/known-issues.md#what-is-only-suspected) | No |
 
 ## The history of seeds
 
