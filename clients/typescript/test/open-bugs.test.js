@@ -2,8 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { successor } from "quorate";
 import { phone, servePage } from "./browser.js";
-import { alice, foundOn, startCluster } from "./cluster.js";
+import { alice, bob, foundOn, startCluster } from "./cluster.js";
 
 /** A test that must fail, and only with a message that names its bug. */
 const openBug = (id, name, body) =>
@@ -11,18 +12,19 @@ const openBug = (id, name, body) =>
 
 const fleet = await startCluster({ size: { nodes: 1, shards: 1 } });
 
-async function enrolled(t) {
-  const committee = await foundOn(fleet.client);
+async function enrolled(t, config) {
+  const committee = await foundOn(fleet.client, config);
   const dana = await phone(t, await servePage(t, fleet, [committee]));
   await dana.enrol();
   return { committee, dana };
 }
 
-openBug("Z61", "a link may have the short id that the command line prints", async (t) => {
-  const { committee, dana } = await enrolled(t);
-  const { id } = await committee.open({ payload: "the rent", reference: "may" }, alice);
-  await dana.page.goto(`/#/committees/${committee.name}/decisions/${id.slice(0, 12)}`);
-  await dana.see(/the rent|80 hex digits/);
-  const errors = await dana.page.getByText("80 hex digits").allTextContents();
-  assert.ok(errors.length === 0, `open bug Z61: it says ${errors.join()}`);
+openBug("Z61", "a takeover says who can veto it", async (t) => {
+  const { committee, dana } = await enrolled(t, { rotation_delay_ms: 86_400_000 });
+  const next = successor(committee.epoch, { max_life_ms: 86_400_000 });
+  const { id } = await committee.enact(next, [alice, bob]);
+  await dana.page.goto(`/#/committees/${committee.name}/proposals/${id}`);
+  await dana.see("unless it is vetoed");
+  const votes = await dana.page.locator(".card", { hasText: "Vetoes" }).last().innerText();
+  assert.ok(votes.includes("carol"), `open bug Z61: it says only ${votes}`);
 });

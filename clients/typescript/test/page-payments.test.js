@@ -89,7 +89,7 @@ test("a person approves a transfer, finds it in her history, and stops it for go
   await dana.look("history");
   await dana.control("w-1").first().tap();
   await dana.press("Stop");
-  await dana.see("It was stopped by dana");
+  await dana.see("It is stopped by dana");
   const again = await pay("w-1");
   assert.deepEqual([again.id, (await again.wait()).stopper], [decision.id, "dana"]);
   await dana.press("History");
@@ -108,7 +108,7 @@ test("a rejection says why, and a malformed transfer cannot be approved", async 
   assert.equal(await dana.control("Approve").count(), 0);
   await dana.page.getByLabel("you may say why").fill("It has two amounts");
   await dana.press("Reject");
-  await dana.see("You rejected this. It was rejected.");
+  await dana.see("You rejected this. It is rejected.");
   assert.equal((await decision.wait()).reasons.dana, "It has two amounts");
 });
 
@@ -153,6 +153,12 @@ test("a proposal is in plain words, and leaves the list once she has voted", asy
   await dana.see("unless vetoed");
   await dana.page.goto("/#/committees/%E0%A4%A");
   await dana.see("This link is damaged");
+  await dana.page.goto(`/#/committees/${vault.name}/proposals/${rotation.id.slice(0, 12)}`);
+  await dana.see("Freezes it");
+  await dana.page.goto(`/#/committees/${vault.name}/decisions/${rotation.id.slice(0, 12)}`);
+  await dana.see("ask for a link with the whole id");
+  await dana.page.goto(`/#/committees/${vault.name}/epochs/1`);
+  await dana.see("unless vetoed");
 });
 
 test("a token that may only read is told so at its first attempt", async (t) => {
@@ -175,4 +181,92 @@ test("an item that is opened in an outage says so, and is shown when that ends",
   await dana.see("This page keeps trying.");
   await nodes("up");
   await dana.see("20 ETH to Acme");
+});
+
+test("the history and the list of colleagues say that they are not known, and recover", async (t) => {
+  const { dana, pay } = await seated(t);
+  await pay("w-1");
+  const outage = { error: "unknown", code: "unavailable", message: "no majority" };
+  // With a fast clock, the client soon gives up on each read.
+  await dana.page.evaluate("{ const now = performance.now.bind(performance); window.now = now; }");
+  for (const [view, doubt, found] of [
+    ["History", "are not known", "Open, and you can stop them"],
+    ["Report a theft", "This page keeps trying.", "Whose key is stolen?"],
+  ]) {
+    await dana.page.route("**/v1/**", (it) => it.fulfill({ status: 503, json: outage }));
+    await dana.page.evaluate("void (performance.now = () => 1000 * window.now())");
+    await dana.page.getByRole("navigation").getByRole("link", { name: view }).tap();
+    await dana.see(doubt);
+    assert.equal(await dana.page.getByText(/There are none|No committee was found/).count(), 0);
+    await dana.page.evaluate("void (performance.now = window.now)");
+    await dana.page.unrouteAll();
+    await dana.see(found);
+  }
+});
+
+test("a person who is no stopper any more finds what she can still stop", async (t) => {
+  const { vault, dana, pay } = await seated(t);
+  await pay("w-1");
+  await vault.enact(successor(vault.epoch, { remove_stoppers: ["dana"] }), [alice, bob, carol]);
+  await vault.refresh();
+  await pay("w-2");
+  await dana.press("History");
+  await dana.see("There are none.");
+  assert.deepEqual([await dana.control("w-1").count(), await dana.control("w-2").count()], [1, 0]);
+});
+
+test("a stop that follows a restart is not said to have stopped the payment", async (t) => {
+  const { dana, pay } = await seated(t);
+  const decision = await pay("w-1");
+  await dana.page.goto(addressOf(decision));
+  await dana.press("Stop");
+  await dana.see("It is stopped by dana");
+  await dana.page.route(/\/history/, async (route) => {
+    const response = await route.fetch();
+    const body = (await response.text()).replaceAll('"withdrawn"', '"interrupted"');
+    await route.fulfill({ response, body });
+  });
+  await dana.press("History");
+  await dana.see("It may have been paid before");
+  assert.equal(await dana.page.getByText("stopped").count(), 0);
+});
+
+test("a transfer loses its payee's name once the live policy gives that another address", async (t) => {
+  const { client, vault, dana, pay } = await seated(t);
+  await dana.page.goto(addressOf(await pay("w-1")));
+  await dana.see("20 ETH to Acme");
+  const moved = policy("40 ETH").replace(ACME, `0x${"b".repeat(40)}`);
+  await save("policies/moved.toml", moved);
+  await vault.enact(successor(vault.epoch, { policy: client.addPolicy(moved) }), [
+    alice,
+    bob,
+    carol,
+  ]);
+  await dana.see("the live policy refuses it");
+  assert.equal(await dana.page.getByText("20 ETH to Acme", { exact: true }).count(), 0);
+});
+
+test("an item never gives way to an empty list when the token is narrowed", async (t) => {
+  const { dana, pay } = await seated(t);
+  await pay("w-1");
+  await dana.page.evaluate((token) => localStorage.setItem("token", token), READER);
+  await dana.page.goto("/#/");
+  await dana.page.reload();
+  await dana.see("1 item.");
+  await dana.page.evaluate(`new MutationObserver(() => {
+    window.hasLied ||= document.body.textContent.includes("Nothing waits");
+  }).observe(document.body, { subtree: true, childList: true })`);
+  const file = "demo/nodes/0/credentials.toml";
+  const wide = await readFile(join(folder, file), "utf8");
+  const reload = async (text) => {
+    await save(file, text);
+    process.kill(
+      Number.parseInt(await readFile(join(folder, "demo/nodes/0/node.pid"), "utf8")),
+      "SIGHUP",
+    );
+  };
+  t.after(() => reload(wide));
+  await reload(wide.replace(/read = \["\*"\]\n$/, 'read = ["another"]\n'));
+  await dana.see("The list is empty, but may not be whole.");
+  assert.equal(await dana.page.evaluate("window.hasLied"), false);
 });

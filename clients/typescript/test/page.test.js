@@ -342,7 +342,7 @@ test("a browser that has forgotten finds the passkey again, and outlasts a node"
   await dana.tap("Sign out");
   await dana.page.getByLabel("Access token").fill("wrong");
   await dana.tap("Continue");
-  await dana.page.locator(".notice.bad").waitFor();
+  await dana.page.locator(".notice.bad").getByText("does not accept this token").waitFor();
   await dana.signIn();
   await dana.tap("Use my passkey");
   await dana.see("Nothing waits for you.");

@@ -16,8 +16,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, sync::Arc};
 
 const LEFT_IN_A_FREEZE: &str = "a key that left in a freeze, and so may have been stolen";
-const FOR_GOOD: &str = "This hold never ends. If the decision was honest and has not been acted on, \
-    open it again with a new reference, or let it through with `quorate executor release`.";
+const FOR_GOOD: &str = "This hold never ends.";
+const FOR_EXECUTORS: &str = "If the decision was honest and has not been acted on, open it again with \
+    a new reference, or let it through with `quorate executor release`.";
+/// A hold does not stop a transaction that is signed, and the chain may not show one for a long time.
+const FOR_VAULTS: &str = "The gate may have signed the transfer before the hold began, so pay it again \
+    only if `quorate payment` verifies that it is never paid.";
 
 /// What holds an approval. Where several apply, the one that is listed last is given.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, JsonSchema)]
@@ -136,13 +140,14 @@ impl Held {
         };
         let revoked = keys_where(&|(_, key)| found == Clearance::Revoked && live.has_revoked(key));
         let left = keys_where(&|it| leavers.hold(captured.number(), [**it].into_iter()).is_some());
+        let remedy = format!("{FOR_GOOD} {}", next_step(captured.config().policy.is_some()));
         let (cause, keys, fate) = match (revoked.is_empty(), left.is_empty()) {
-            (true, true) => return Self::for_good(),
+            (true, true) => return Self { remedy, ..Self::for_good() },
             (false, _) => (HoldCause::RevokedKey, revoked, "a revoked key"),
             (true, false) => (HoldCause::LeftInFreeze, left, LEFT_IN_A_FREEZE),
         };
         let whose = list(keys.iter().map(|key| holder(key, [captured])));
-        Self { cause, keys, why: format!("it rests on {fate} ({whose})"), ..Self::for_good() }
+        Self { cause, keys, why: format!("it rests on {fate} ({whose})"), remedy }
     }
 
     /// What can be said of a clearance alone, such as that of a reply to a vote or of a saved certificate.
@@ -177,14 +182,19 @@ impl Held {
         known.or_else(|| Self::of_clearance(clearance))
     }
 
+    /// It gives no advice, since that depends on who pays for the committee.
     fn for_good() -> Self {
         Self {
             cause: HoldCause::RevokedKey,
             keys: BTreeSet::new(),
             why: "it rests on a revoked key or on one that left in a freeze".into(),
-            remedy: FOR_GOOD.into(),
+            remedy: format!("{FOR_GOOD} `quorate decision show` tells what to do about it."),
         }
     }
+}
+
+fn next_step(is_vault: bool) -> &'static str {
+    if is_vault { FOR_VAULTS } else { FOR_EXECUTORS }
 }
 
 /// One sentence for each key that left a committee in a freeze and is not revoked. `links` are its whole chain.
@@ -192,12 +202,12 @@ pub fn warnings_of_leavers(links: &[Arc<Link>]) -> BTreeMap<PublicKey, String> {
     let Some(live) = links.last().map(|it| it.epoch()) else { return BTreeMap::new() };
     let sentence = |(key, number): (PublicKey, EpochNumber)| {
         let before = links.iter().map(|it| &**it.epoch()).find(|it| it.number() + 1 == number);
+        let mut earlier = links.iter().map(|it| it.epoch()).take_while(|it| it.number() < number);
         let text = format!(
             "the key of {} left in a freeze in epoch {number} and was not revoked, so payers hold \
-             each earlier approval that rests on it. No pardon changes that. If such a decision was \
-             honest and has not been acted on, open it again with a new reference, or let it through \
-             with `quorate executor release`. The key is {key}",
-            holder(&key, before)
+             each earlier approval that rests on it. No pardon changes that. {} The key is {key}",
+            holder(&key, before),
+            next_step(earlier.any(|it| it.config().policy.is_some()))
         );
         (key, text)
     };
@@ -223,7 +233,9 @@ mod tests {
         let reasons = [Revocation::Lost, Revocation::Unfinished, Revocation::Unknown];
         let all = reasons.map(|it| of(None, Some(it))).into_iter().chain([of(Some(0), None)]);
         let [plain, frozen] = [None, Some(0)].map(|it| of(it, Some(Revocation::Lost)).remedy);
-        let others = [LEFT_IN_A_FREEZE, FOR_GOOD, &frozen[plain.len()..]].map(String::from);
+        let others =
+            [LEFT_IN_A_FREEZE, FOR_GOOD, FOR_EXECUTORS, FOR_VAULTS, &frozen[plain.len()..]]
+                .map(String::from);
         for words in all.flat_map(|it| [it.why, it.remedy]).chain(others) {
             let quoted = format!("{:?}", words.replace("epoch 0", "epoch NUMBER"));
             assert!(console.contains(&quoted), "holds.js lacks {quoted}");

@@ -30,6 +30,7 @@ pub mod feed;
 pub mod guards;
 mod holds;
 pub mod leavers;
+pub mod ledger;
 mod permit;
 pub mod plan;
 mod policies;

@@ -3,7 +3,8 @@
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Choice, Clause, Config, Epoch, Id, Member, Millis, Name, ReportedKey, Rule, Suspect, Weight,
+    Choice, Clause, Clearance, Config, Epoch, Id, Member, Millis, Name, ReportedKey, Rule, Suspect,
+    Weight,
 };
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -61,6 +62,30 @@ pub fn caveat(outcome: Outcome) -> &'static str {
         Outcome::Unrecognized => "; it has ended in a way that needs a newer release of quorate",
         _ => "",
     }
+}
+
+const MAY_BE_PAID: &str =
+    " It may have been paid before, so find that out before you pay it again.";
+
+/// Where a decision stands, in whole sentences. Only its outcome says whether a stop has ended it, so take
+/// `stopper` from the method of that name.
+pub fn standing(outcome: Outcome, stopper: Option<Name>, clearance: Option<Clearance>) -> String {
+    match (outcome, stopper) {
+        _ if clearance.is_some_and(|it| it != Clearance::Clear) => {
+            "It is approved, but HELD.".into()
+        }
+        (_, Some(name)) => {
+            format!("It is stopped by {name}, and no decision can have its reference again.")
+        }
+        (Outcome::Interrupted, _) => format!("It is {outcome}{}.{MAY_BE_PAID}", caveat(outcome)),
+        _ => format!("It is {outcome}{}.", caveat(outcome)),
+    }
+}
+
+/// The console does not load this crate, so it has a copy of the words.
+#[test]
+fn the_console_gives_the_same_advice() {
+    assert!(include_str!("../../server/console/decision.js").contains(&format!("{MAY_BE_PAID:?}")));
 }
 
 /// Who says that which key is stolen.

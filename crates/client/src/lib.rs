@@ -55,6 +55,7 @@ pub use inbox::InboxStream;
 pub use lists::{ChainError, Inbox};
 pub use options::Options;
 pub use quorate_client_core::feed::{Bookmarks, FeedOptions, why_gone};
+pub use quorate_client_core::ledger;
 pub use quorate_client_core::watch::{Missing, Position, Progress};
 pub use quorate_client_core::{
     Attested, Challenge, ChangeError, Changes, Committee, Error, Fleet, Held, HoldCause, Live,

@@ -1,16 +1,19 @@
 //! Of which time an export holds every decision.
 
 use crate::dates::{self, exact_time, is_certain};
+use crate::payments::payable;
 use crate::{AllowedGaps, Entry, Refused};
 use anyhow::{Result, bail};
 use quorate_client::{Client, now_ms};
 use quorate_protocol::dating::Dating;
+use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Gap, GapCause, Items, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
-use quorate_protocol::{Failure, Id, Millis, Name, Refusal, Topic};
+use quorate_protocol::{Failure, Id, Millis, Name, Reference, Refusal, Topic};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use std::{collections::BTreeMap, ops::Range, path::Path};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::Range, path::Path};
 
 /// What an export is asked for.
 pub(super) struct Period {
@@ -109,6 +112,9 @@ pub struct Coverage {
     open_proposals: Vec<Id>,
     #[serde(skip)]
     asked_until_ms: Option<Millis>,
+    /// Likewise, the approvals of a vault whose payments it does not mark as final.
+    #[serde(skip)]
+    pub(super) unsettled: BTreeSet<Reference>,
 }
 
 impl Coverage {
@@ -141,6 +147,7 @@ impl Coverage {
             bookmark: None,
             open_proposals: Vec::new(),
             asked_until_ms: None,
+            unsettled: BTreeSet::new(),
         }
     }
 
@@ -173,20 +180,31 @@ impl Coverage {
     /// That of each section of an export, which is taken at its word. It must have one of `committees`.
     pub fn read(path: &Path, committees: &[Name]) -> Result<BTreeMap<Name, Self>> {
         let (mut all, mut open, mut proposals) = (BTreeMap::new(), None, Vec::new());
-        let mut asked_until_ms = None;
+        let (mut asked_until_ms, mut unsettled) = (None, BTreeSet::new());
         let broken = || Refused::Usage("it is not a whole audit export".into());
         let values = serde_json::Deserializer::from_reader(quorate_files::open_text(path)?);
         for value in values.into_iter::<Box<RawValue>>() {
-            match (serde_json::from_str(value.map_err(|_| broken())?.get()), open) {
+            let value = value.map_err(|_| broken())?;
+            match (serde_json::from_str(value.get()), open) {
                 (Ok(Entry::Export { committee, until_ms, .. }), None) => {
                     (open, asked_until_ms) = (Some(committee), until_ms);
                 }
                 (Ok(Entry::Proposal(it)), Some(_)) if it.outcome == Outcome::Open => {
                     proposals.push(it.id);
                 }
+                (Ok(Entry::Payment(it)), Some(_)) if it.is_final => {
+                    _ = unsettled.remove(&it.reference)
+                }
+                (Ok(Entry::Payment(it)), Some(_)) => _ = unsettled.insert(it.reference),
+                // Only a vault's certificates are worth parsing. They come before its payments.
+                (Err(_), Some(_)) if value.get().contains("\"policy\"") => {
+                    let found = serde_json::from_str::<Certificate>(value.get());
+                    unsettled.extend(found.as_ref().ok().and_then(payable).cloned());
+                }
                 (Ok(Entry::End { coverage: Some(it), .. }), Some(committee)) => {
+                    let unsettled = std::mem::take(&mut unsettled);
                     let open_proposals = std::mem::take(&mut proposals);
-                    all.insert(committee, Self { open_proposals, asked_until_ms, ..it });
+                    all.insert(committee, Self { open_proposals, asked_until_ms, unsettled, ..it });
                     open = None;
                 }
                 (Ok(Entry::Export { .. } | Entry::End { .. }), _) | (_, None) => bail!(broken()),

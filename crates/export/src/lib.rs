@@ -1,7 +1,7 @@
 //! Audit exports, the [`Report`] that makes a spreadsheet of them, and the [`timeline`] of who could sign.
 //!
 //! An export is one JSON value a line. It has a *section* for each committee: a header, the chain,
-//! each decision's certificate with the times of its votes, the proposals, any vouchers of a gate,
+//! each decision's certificate with the times of its votes, the proposals, any vouchers of a gate with how each payment stood,
 //! and its [`Coverage`].
 
 #![warn(missing_docs)]
@@ -19,7 +19,7 @@ pub mod verify;
 
 pub use allowed::AllowedGaps;
 pub use coverage::Coverage;
-pub use payments::{Payments, lacking_document};
+pub use payments::{Answer, Payments, lacking_document};
 pub use quorate_gate_api::Voucher;
 pub use report::Report;
 pub use section::{Entry, Summary};
@@ -64,12 +64,12 @@ pub trait Host {
         &self,
         receipt: &Receipt,
     ) -> impl Future<Output = Result<Option<Arc<RosterHistory>>>>;
-    /// The gate's word for what became of a vault's approval, if the program can get one.
-    fn voucher(
+    /// What has become of a vault's approval, if the program has a relay to ask.
+    fn payment(
         &self,
         _vault: Name,
         _reference: &Reference,
-    ) -> impl Future<Output = Result<Option<Voucher>>> {
+    ) -> impl Future<Output = Result<Option<Answer>>> {
         async { Ok(None) }
     }
     /// The policy with this hash. It is asked for only after a voucher, if it takes that to tell who the gate is.

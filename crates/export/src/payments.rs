@@ -4,22 +4,32 @@
 //! nonce knows that the vault has paid nothing else.
 
 use quorate_client::Policies;
+use quorate_client::ledger::{Ledger, Settlement, Vouched};
 use quorate_client::words::count;
 use quorate_crypto::Hash;
-use quorate_gate_api::{Landing, Voucher, gates};
+use quorate_gate_api::{TransactionHash, Voucher, gates};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Epoch, Reference};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
+use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The approvals of one vault, and the gate's word for each.
-#[derive(Default, Serialize)]
+#[derive(Default)]
 pub struct Payments {
-    /// By reference. One that is never paid has no transaction.
-    pub vouched: BTreeMap<Reference, Option<Landing>>,
-    #[serde(skip)]
+    pub(crate) ledger: Ledger,
     approved: BTreeSet<Reference>,
+}
+
+/// What a relay says of one approval.
+pub struct Answer {
+    /// The gate's word for each of its transactions, or that there is never one.
+    pub vouchers: Vec<Voucher>,
+    /// The transaction that was mined, or else the newest.
+    pub transaction: Option<TransactionHash>,
+    /// Whether this can no longer change.
+    pub is_final: bool,
 }
 
 /// The reference of an approval that a gate may have paid.
@@ -35,20 +45,27 @@ pub fn lacking_document(chain: &[&Epoch], documents: &Policies) -> Option<Hash> 
 }
 
 impl Payments {
-    /// Whether the files hold no voucher that counts.
+    /// Whether the files hold no approval of a vault, and no voucher that counts.
     pub fn is_empty(&self) -> bool {
-        self.vouched.is_empty()
+        self.approved.is_empty() && self.ledger.entries().is_empty()
     }
 
     pub(crate) fn note(&mut self, certificate: &Certificate) {
         self.approved.extend(payable(certificate).cloned());
     }
 
-    /// Returns false if an earlier voucher contradicts it. A higher fee changes only the transaction's hash.
-    pub(crate) fn add(&mut self, voucher: &Voucher) -> bool {
-        let place = |it: Option<Landing>| it.map(|it| (it.chain, it.from, it.nonce));
-        let earlier = self.vouched.insert(voucher.reference.clone(), voucher.transaction);
-        earlier.is_none_or(|it| place(it) == place(voucher.transaction))
+    /// Its approval may be in an earlier export.
+    pub(crate) fn settle(&mut self, word: Settlement) {
+        self.ledger.settle(&word);
+        self.approved.insert(word.reference);
+    }
+
+    fn lacking(&self) -> Vec<&Reference> {
+        self.approved.iter().filter(|it| !self.ledger.entries().contains_key(it)).collect()
+    }
+
+    fn not_final(&self) -> Vec<&Reference> {
+        self.ledger.entries().iter().filter(|it| !it.1.is_final()).map(|it| it.0).collect()
     }
 
     /// In words: how many approvals are linked, and then the nonces of each account.
@@ -56,17 +73,23 @@ impl Payments {
         if self.is_empty() {
             return Vec::new();
         }
+        let all = Vec::from_iter(self.ledger.entries().values().map(Vouched::transaction));
         let mut accounts = BTreeMap::<_, BTreeSet<_>>::new();
-        for it in self.vouched.values().flatten() {
+        for it in all.iter().flatten() {
             accounts.entry((it.chain, it.from)).or_default().insert(it.nonce);
         }
-        let never = self.vouched.values().filter(|it| it.is_none()).count();
-        let lacking = self.approved.iter().filter(|it| !self.vouched.contains_key(it)).count();
-        let signed = count(self.vouched.len() - never, "transaction");
+        let never = all.iter().filter(|it| it.is_none()).count();
+        let signed = count(all.len() - never, "transaction");
         let totals = format!(
             "{signed}, {never} never paid, and {} without a voucher",
-            count(lacking, "approval")
+            count(self.lacking().len(), "approval")
         );
+        let not_final = Some(self.not_final().len()).filter(|it| *it > 0).map(|it| {
+            format!(
+                "{} not known to be final, which may get another hash",
+                count(it, "transaction")
+            )
+        });
         let nonces = accounts.into_iter().filter_map(|((chain, from), nonces)| {
             let (first, last) = (nonces.first()?, nonces.last()?);
             let missing = match (last - first).saturating_add(1) - nonces.len() as u64 {
@@ -75,6 +98,16 @@ impl Payments {
             };
             Some(format!("nonces {first} to {last} of {from} on chain {chain}{missing}"))
         });
-        [totals].into_iter().chain(nonces).collect()
+        [totals].into_iter().chain(not_final).chain(nonces).collect()
+    }
+}
+
+/// In `vouched`, a reference that is never paid has no transaction.
+impl Serialize for Payments {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let all = self.ledger.entries().iter();
+        let vouched = BTreeMap::from_iter(all.map(|(reference, it)| (reference, it.transaction())));
+        json!({"vouched": vouched, "without_voucher": self.lacking(), "not_final": self.not_final()})
+            .serialize(to)
     }
 }

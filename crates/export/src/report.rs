@@ -6,12 +6,14 @@
 use crate::dates::{self, exact_time};
 use crate::{Coverage, Entry, Voucher};
 use anyhow::Result;
+use quorate_client::ledger::Ledger;
 use quorate_client::{visible, words};
 use quorate_crypto::PublicKey;
 use quorate_files::Draft;
+use quorate_gate_api::TransactionHash;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{DecisionView, Outcome};
-use quorate_protocol::{Clearance, Epoch, EpochNumber, Id, Link, Millis, Name};
+use quorate_protocol::{Clearance, Epoch, EpochNumber, Id, Link, Millis, Name, Reference};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -29,6 +31,7 @@ pub struct Report<'a> {
     pub committees: BTreeMap<Name, (&'a Chain, Arc<Epoch>)>,
     /// The most that any certificate says of each decision.
     pub outcomes: HashMap<Id, Outcome>,
+    pub(crate) ledgers: BTreeMap<Name, &'a Ledger>,
     /// The approvals that are not clear.
     pub held: &'a BTreeMap<Id, Clearance>,
     /// Approvals whose clearance is not known.
@@ -59,6 +62,8 @@ struct Sheet<'a> {
     /// A committee that has revoked each key, by its identity.
     revokers: HashMap<Vec<u8>, Name>,
     written: HashSet<Id>,
+    /// The payments that have a row, and whether their vouchers count.
+    vouched: BTreeSet<(Name, Reference, Option<TransactionHash>, bool)>,
     /// The committee whose section is being read.
     section: Option<Name>,
     out: csv::Writer<File>,
@@ -77,7 +82,8 @@ impl Report<'_> {
             }));
         let chains = Vec::from_iter(self.committees.values().map(|(chain, _)| *chain));
         let (written, out) = (HashSet::new(), csv::Writer::from_writer(file));
-        let mut sheet = Sheet { report: self, revokers, written, section: None, out };
+        let mut sheet =
+            Sheet { report: self, revokers, written, vouched: BTreeSet::new(), section: None, out };
         for chain in chains {
             let parents =
                 [None].into_iter().chain(chain.links.iter().map(|it| Some(&**it.epoch())));
@@ -191,15 +197,32 @@ impl Sheet<'_> {
         let vault =
             self.report.committees.iter().find(|(_, (_, it))| it.genesis() == voucher.genesis);
         let Some((&vault, (chain, _))) = vault else { anyhow::bail!("a file has changed") };
+        // A voucher by a key that the chain revokes is in no ledger, and has a row of its own.
+        let counts =
+            chain.links.last().is_some_and(|it| !it.epoch().has_revoked(&voucher.gate.key));
+        let merged =
+            self.report.ledgers[&vault].entries().get(&voucher.reference).filter(|_| counts);
+        let place =
+            (vault, voucher.reference.clone(), voucher.transaction.map(|it| it.hash), counts);
+        if merged.is_some_and(|it| it.transaction() != voucher.transaction)
+            || !self.vouched.insert(place)
+        {
+            return Ok(());
+        }
         let (action, content) = match voucher.transaction {
             None => ("never", String::new()),
-            Some(it) => (
-                "sign",
-                format!(
+            Some(it) => {
+                let mut content = format!(
                     "transaction {} on chain {}, nonce {} of {}",
                     it.hash, it.chain, it.nonce, it.from
-                ),
-            ),
+                );
+                if let Some(merged) = merged.filter(|it| !it.is_final()) {
+                    content += ", NOT KNOWN TO BE FINAL";
+                    let others = merged.candidates.iter().filter(|other| **other != it);
+                    content.extend(others.map(|it| format!(", or {}", it.hash)));
+                }
+                ("sign", content)
+            }
         };
         let (committee, reference) =
             (short_text(Some(vault.as_str())), short_text(Some(voucher.reference.as_str())));

@@ -9,23 +9,26 @@
 use crate::coverage::Period;
 use crate::dates;
 use crate::payments::payable;
-use crate::{AllowedGaps, Coverage, Export, Host, Refused, Voucher, listing, spans};
+use crate::{AllowedGaps, Answer, Coverage, Export, Host, Refused, Voucher, listing, spans};
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
+use quorate_client::ledger::Settlement;
 use quorate_client::words::count;
 use quorate_client::{Client, Policies};
 use quorate_crypto::PublicKey;
 use quorate_files::Version;
 use quorate_gate_api::VoucherError;
 use quorate_pins::unverified;
+use quorate_planted::planted;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::listing::{Listing, ListingScope};
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::reply::{DecisionView, GapCause, Items, Outcome, ProposalView};
 use quorate_protocol::stream::{Ending, FeedQuery, Selection};
-use quorate_protocol::{EpochNumber, Failure, Id, Millis, Name, Reference, Refusal};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Reference, Refusal};
 use serde::{Deserialize, Serialize};
-use std::{collections::HashSet, ops::Range, sync::Arc};
+use std::collections::{BTreeSet, HashSet};
+use std::{ops::Range, sync::Arc};
 use tokio::task::spawn_blocking;
 
 /// Certificates that are asked for at once.
@@ -51,6 +54,8 @@ pub enum Entry {
     Listing(Box<Listing>),
     /// A gate's word for what became of an approval.
     Voucher(Box<Voucher>),
+    /// How a payment stood. Its approval is in this export or an earlier one.
+    Payment(Settlement),
     /// The text of a policy, if it takes that to tell which member is the gate. It comes before the vouchers.
     Policy(String),
     /// A decision whose signatures are past the retention period.
@@ -129,30 +134,62 @@ impl<H: Host> Section<'_, H> {
         Ok(written)
     }
 
-    async fn add_vouchers(&mut self, vault: Name, chain: &Chain) -> Result<()> {
-        let (host, references) = (self.host, std::mem::take(&mut self.references));
-        let mut vouchers = stream::iter(&references)
-            .map(|it| host.voucher(vault, it))
+    /// `carried` are the approvals of earlier exports whose payments were not final.
+    async fn add_payments(
+        &mut self,
+        (vault, chain): (Name, &Chain),
+        carried: BTreeSet<Reference>,
+    ) -> Result<()> {
+        let (host, own) = (self.host, std::mem::take(&mut self.references));
+        let references = BTreeSet::from_iter(own.iter().chain(&carried));
+        let mut answers = stream::iter(references)
+            .map(async |it| anyhow::Ok((it, host.payment(vault, it).await?)))
             .buffered(VOUCHERS_IN_FLIGHT);
         let (chain, mut documents) =
             (Vec::from_iter(chain.links.iter().map(|it| &**it.epoch())), Policies::default());
-        while let Some(voucher) = vouchers.next().await.transpose()? {
-            let Some(voucher) = voucher else { continue };
-            loop {
-                match voucher.check(&chain, |it| documents.get(it).cloned()) {
-                    Err(VoucherError::Lacks(hash)) => {
-                        let policy = host.policy(hash).await?;
-                        self.add(&Entry::Policy(policy.text().into()))?;
-                        documents.add(policy);
+        while let Some((reference, answer)) = answers.next().await.transpose()? {
+            let mut word =
+                Settlement { reference: reference.clone(), transaction: None, is_final: false };
+            match answer {
+                Some(Answer { vouchers, transaction, is_final }) => {
+                    (word.transaction, word.is_final) =
+                        (transaction, is_final && !vouchers.is_empty());
+                    for voucher in vouchers {
+                        if voucher.reference != *reference {
+                            return Err(unverified("the relay's voucher is of another reference"));
+                        }
+                        word.is_final &= self.add_voucher(voucher, &chain, &mut documents).await?;
                     }
-                    // A verifier counts its approval as having none.
-                    Ok(()) | Err(VoucherError::Revoked) => break,
-                    Err(why) => return Err(unverified(why)),
                 }
+                // Its certificate tells the next export of it.
+                None if !carried.contains(reference) => continue,
+                None => {}
             }
-            self.add(&Entry::Voucher(voucher.into()))?;
+            self.add(&Entry::Payment(word))?;
         }
         Ok(())
+    }
+
+    /// Returns whether a verifier will count it. One by a revoked key does not count.
+    async fn add_voucher(
+        &mut self,
+        voucher: Voucher,
+        chain: &[&Epoch],
+        documents: &mut Policies,
+    ) -> Result<bool> {
+        let counts = loop {
+            match voucher.check(chain, |it| documents.get(it).cloned()) {
+                Err(VoucherError::Lacks(hash)) => {
+                    let policy = self.host.policy(hash).await?;
+                    self.add(&Entry::Policy(policy.text().into()))?;
+                    documents.add(policy);
+                }
+                Ok(()) => break true,
+                Err(VoucherError::Revoked) => break false,
+                Err(why) => return Err(unverified(why)),
+            }
+        };
+        self.add(&Entry::Voucher(voucher.into())).map(|()| counts)
     }
 
     fn add(&mut self, value: &impl Serialize) -> Result<()> {
@@ -294,7 +331,10 @@ impl Export {
         append: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<Summary> {
         let Self { since_ms: since, until_ms: until, allow_gaps, .. } = *self;
-        let previous = self.after.get(&committee).cloned();
+        let mut previous = self.after.get(&committee).cloned();
+        let carried = previous.as_mut().map(|it| std::mem::take(&mut it.unsettled));
+        let carried =
+            carried.filter(|_| !planted!("export-forgets-open-payments")).unwrap_or_default();
         let since = previous.as_ref().map(|it| it.complete_until_ms).or(since);
         let asked = since.unwrap_or(0)..until.unwrap_or(Millis::MAX);
         if asked.is_empty() {
@@ -402,7 +442,7 @@ impl Export {
                 Err(why) => return Err(why.into()),
             }
         }
-        export.add_vouchers(committee, &chain).await?;
+        export.add_payments((committee, &chain), carried).await?;
         views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
         let (mut coverage, last_listing) = contents.coverage().await?;
         for listing in listed.listings.into_iter().chain([last_listing]) {

@@ -79,7 +79,11 @@ function ruleChanges(before, after) {
 
 /** @type {(before: Config, after: Config) => Content} */
 function paymentChanges({ policy: from, stoppers: were = [] }, { policy: to, stoppers: are = [] }) {
-  const detail = div("swap", muted("from"), code(from ?? "none"), muted("to"), code(to ?? "none"));
+  const detail = [
+    div("swap", muted("from"), code(from ?? "none"), muted("to"), code(to ?? "none")),
+    muted("The service has only its hash. To read what changes, use your page to approve on, or "),
+    code("quorate rotation show --policies FOLDER"),
+  ];
   return [
     from !== to && (to ? change("warn", "new policy", detail) : change("bad", "ENDS the policy")),
     are.filter((it) => !were.includes(it)).map((it) => change("good", `+ stopper ${it}`)),

@@ -27,6 +27,8 @@ import { unknownBadge, unknownFields, unknownInOpen, unknownVotes } from "./unkn
 /** @typedef {import("./api.js").Committee} Committee */
 
 const PREVIEW_CHARS = 120;
+/** The words are the client core's, and a test there keeps them the same. */
+const MAY_BE_PAID = " It may have been paid before, so find that out before you pay it again.";
 
 /**
  * @param {Committee} committee
@@ -41,7 +43,7 @@ async function signersOf(committee, view, live) {
   /** @type {Signer} */
   const author = members.find(({ name }) => name === opener) ?? { name: opener, key: "" };
   const voters = members.filter((member) => hasVoteOn(captured.config, view, member));
-  const held = await holdOf(committee, view, live, author.key);
+  const held = await holdOf(committee, view, live, author.key, captured.config);
   return { author, voters, held, clauses: clauseMeters(captured.config, view) };
 }
 
@@ -91,7 +93,9 @@ function holdNotice({ tally: { clearance } }, held) {
 function verdict({ tally, votes, opener }, held) {
   if (held) return badge("bad", "approved, but HELD");
   const stop = votes.find((it) => it.choice === "withdraw" && it.voter !== opener);
-  return stop ? badge("bad", `stopped by ${stop.voter}`) : outcomeBadge(tally.outcome, "open");
+  // The stop of a decision that is interrupted may have come after an approval that was lost.
+  if (stop && tally.outcome === "withdrawn") return badge("bad", `stopped by ${stop.voter}`);
+  return outcomeBadge(tally.outcome, "open");
 }
 
 /** @type {(view: DecisionView) => Content} */
@@ -213,7 +217,7 @@ export async function wholeDecision(committee, view, live, { query }) {
   return [
     titleWithin(name, "decision", verdict(view, signers.held)),
     holdNotice(view, signers.held),
-    interruption(tally.outcome),
+    interruption(tally.outcome, MAY_BE_PAID),
     cautions.length > 0 && notice("warn", `Take care: ${cautions.join("; ")}.`),
     card("Payload", referenceOf(view), payload),
     card(

@@ -38,8 +38,11 @@ const UNKNOWN = [
 /** @type {Reason} The approval was read after its committee. */
 const JUST_BEGUN = ["the service holds it", "The cause shows once the committee is read again."];
 const LEFT_IN_A_FREEZE = "a key that left in a freeze, and so may have been stolen";
-const FOR_GOOD =
-  "This hold never ends. If the decision was honest and has not been acted on, open it again with a new reference, or let it through with `quorate executor release`.";
+const FOR_GOOD = "This hold never ends.";
+const FOR_EXECUTORS =
+  "If the decision was honest and has not been acted on, open it again with a new reference, or let it through with `quorate executor release`.";
+const FOR_VAULTS =
+  "The gate may have signed the transfer before the hold began, so pay it again only if `quorate payment` verifies that it is never paid.";
 
 /** The chain is read in pieces of this many epochs, so that the decisions of a page share them. */
 const STEPS_PER_READ = 64;
@@ -100,14 +103,16 @@ async function restsOnALeaver(committee, { tally, votes }, live, opener) {
  * @param {DecisionView} view
  * @param {LiveEpoch} live
  * @param {string} opener Its key.
+ * @param {Config} captured
  * @returns {Promise<Reason | "unrecognized" | null>}
  */
-export async function holdOf(committee, view, live, opener) {
+export async function holdOf(committee, view, live, opener, captured) {
   const { outcome, clearance } = view.tally;
   if (outcome !== "approved") return null;
-  if (clearance === "revoked") return ["it rests on a revoked key", FOR_GOOD];
+  const remedy = `${FOR_GOOD} ${captured.policy === undefined ? FOR_EXECUTORS : FOR_VAULTS}`;
+  if (clearance === "revoked") return ["it rests on a revoked key", remedy];
   if (clearance !== "clear" && clearance !== "frozen") return "unrecognized";
   if (await restsOnALeaver(committee, view, live, opener))
-    return [`it rests on ${LEFT_IN_A_FREEZE}`, FOR_GOOD];
+    return [`it rests on ${LEFT_IN_A_FREEZE}`, remedy];
   return clearance === "frozen" ? ofCommittee(committee.name, live) : null;
 }

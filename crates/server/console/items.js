@@ -37,13 +37,14 @@ export const itemLink = (committee, kind, id, isAway) =>
     short(id),
   );
 
-/** @type {(outcome: Outcome) => Content} */
-export const interruption = (outcome) =>
+/** @type {(outcome: Outcome, advice?: string) => Content} */
+export const interruption = (outcome, advice = "") =>
   outcome === "interrupted" &&
   notice(
     "warn",
     "Most of its shard restarted while this was open. How it ended is not known, and votes may " +
-      "be missing here. It takes no more votes.",
+      "be missing here. It takes no more votes." +
+      advice,
   );
 
 /** @type {(vote: Cast) => boolean} */

@@ -72,8 +72,9 @@ impl Session {
     }
 
     /// What a decision that has captured `epoch` would pay. A folder that cannot be read only leaves the address unnamed.
-    pub fn payment(&self, epoch: &Epoch, open: &Open) -> Option<Payment> {
-        self.policies(epoch.config().policy).unwrap_or_default().payment_of(epoch, open)
+    pub fn payment(&self, epoch: &Epoch, live: &Epoch, open: &Open) -> Option<Payment> {
+        let wanted = [epoch.config().policy?].into_iter().chain(live.config().policy);
+        self.policies(wanted).unwrap_or_default().payment_of(epoch, &[live], open)
     }
 
     /// The payload that pays `amount` to an address, or to whom the committee's live policy calls `to`.

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -35,11 +35,13 @@ class Audit:
     outcomes: Counter[str] = field(default_factory=Counter)
     """How many verified decisions have each outcome."""
     unverified: Counter[str] = field(default_factory=Counter)
-    """How many `proposal` and `unproven` lines there are. They carry no proof."""
+    """How many `proposal`, `payment` and `unproven` lines there are. They carry no proof."""
     coverage: Coverage | None = None
     """`None` for an export by version 0.1.0, which does not say what it lacks."""
     complete_ms: range | None = None
     """The opening times for which a node's signed list shows that no decision was cut out."""
+    vouched: int = 0
+    """How many references have a verified voucher of the vault's gate."""
 
 
 class _Period(Struct):
@@ -82,8 +84,9 @@ def verify_audit(
     genesis: str | None = None,
     on_certificate: Callable[[Certificate], object] = lambda _: None,
     allow_unlisted: bool = False,
+    policies: Iterable[str] = (),
 ) -> Audit:
-    """Checks the chain and every certificate. In an export of many, name the `committee`.
+    """Checks the chain, certificates and vouchers. In an export of many, name the `committee`.
 
     It needs a `genesis`, as `verify_chain` does. It takes receipts by nodes that have left.
     It raises `Invalid` unless a node's signed list shows that no decision was cut out.
@@ -91,6 +94,8 @@ def verify_audit(
     `allow_unlisted` takes an export that cannot show this, such as one by a release before 0.10.0.
     It is off because whoever removes a decision can remove the list too. Turn it on for a file
     that you know to be old. See journal/clients/signed-lists.md.
+
+    `policies` has the texts of a vault's policies, if its export lacks one that names its gate.
     """
     number = 0
 
@@ -109,7 +114,7 @@ def verify_audit(
             raise Invalid(f"the export does not hold {committee}")
 
     try:
-        return _verify(lines(), trust, genesis, on_certificate, allow_unlisted)
+        return _verify(lines(), trust, genesis, on_certificate, allow_unlisted, list(policies))
     except Invalid as error:
         raise Invalid(f"{path}, line {number}: {error}") from None
 
@@ -120,18 +125,21 @@ def _verify(
     genesis: str | None,
     on_certificate: Callable[[Certificate], object],
     allow_unlisted: bool,
+    policies: list[str],
 ) -> Audit:
     header = from_json(next(lines, b""), Header)
     audit: Audit | None = None
     decisions: dict[str, str | None] = {}
     listings: list[Raw] = []
+    vouchers: list[Raw] = []
     for count, line in enumerate(lines, start=1):
         values = from_json(line, dict[str, Raw])
         fields = list(values)
         if "charter" in fields:
             trust = trust.extended(from_json(line, RosterHistory))
         elif audit is None:
-            audit = Audit(verify_chain(from_json(line, Chain), trust, genesis=genesis))
+            chain = from_json(line, Chain)
+            audit = Audit(verify_chain(chain, trust, genesis=genesis))
             if audit.chain.head.committee != header.export.committee:
                 raise Invalid("the chain is not that of the committee in the header")
         elif fields == ["end"]:
@@ -140,6 +148,9 @@ def _verify(
                 raise Invalid("another export follows; name one `committee`")
             if end.lines != count or more:
                 raise Invalid("lines were added or removed")
+            if vouchers:
+                paid = {"chain": chain, "vouchers": vouchers, "policies": policies}
+                audit.vouched = call("check_vouchers", int, **paid)
             audit.coverage = end.coverage
             claim = end.coverage and (end.coverage.complete_from_ms, end.coverage.complete_until_ms)
             section = {"last": audit.chain.head, "listings": listings, "decisions": decisions}
@@ -151,7 +162,11 @@ def _verify(
             return audit
         elif fields == ["listing"]:
             listings.append(values["listing"])
-        elif fields in (["proposal"], ["unproven"]):
+        elif fields == ["voucher"]:
+            vouchers.append(values["voucher"])
+        elif fields == ["policy"]:
+            policies.append(from_json(bytes(values["policy"]), str))
+        elif fields in (["proposal"], ["payment"], ["unproven"]):
             audit.unverified.update(fields)
             if "unproven" in values:
                 decisions.setdefault(from_json(bytes(values["unproven"]), _Named).id)

@@ -1,5 +1,6 @@
 /** One decision or proposal, with the buttons that vote on it. */
 
+import { Invalid, Unknown } from "../errors.js";
 import type { Committee, Decision, wire } from "../index.js";
 import { persistently, sleep } from "../waiting.js";
 import { type Content, Desk, type Tone, buttons, card, code, el, facts, fill } from "./dom.js";
@@ -19,15 +20,19 @@ import { type Proposal, orForAVeto } from "./vetoes.js";
 import type { MemberVisit } from "./visit.js";
 
 const REFRESH_EVERY_MS = 4000;
+const [SHOWN_DIGITS, ID_DIGITS] = [12, 80];
 
 const DEEDS = { approve: "approved", reject: "rejected", veto: "vetoed", withdraw: "withdrew" };
-const ENDINGS: Partial<Record<wire.Outcome | wire.Clearance, [Tone, string]>> = {
-  clear: ["good", "It is approved."],
+/** Those of a proposal. The core words a decision's. */
+const ENDINGS: Partial<Record<wire.Outcome, [Tone, string]>> = {
   executed: ["good", "It has taken effect."],
   expired: ["warn", "It has expired."],
   stale: ["warn", "Another change took effect first."],
   barred: ["warn", "It has ended, since a report of theft or a revocation stood in its way."],
 };
+
+/** A change of policy can change what a review says of a transfer. */
+const paymentOf = (it: wire.Review) => JSON.stringify(it.subject === "decision" && it.payment);
 
 function meter({ of, has, needs }: wire.Condition): Content {
   const bar = el("progress", { max: needs, value: has, ariaLabel: of });
@@ -74,16 +79,11 @@ function news(review: wire.Review, own: wire.PublicKey): Content {
     const tone = review.clearance === "revoked" ? "bad" : "warn";
     return notice(tone, yours, `It is approved, but HELD, since ${why}. `, small(remedy));
   }
-  if (review.subject === "decision" && review.stopper) {
-    return notice(
-      "warn",
-      yours,
-      `It was stopped by ${review.stopper}, and will never be approved.`,
-    );
+  if (review.subject === "decision" && review.outcome !== "open") {
+    return notice(review.clearance === "clear" ? "good" : "warn", yours, review.standing);
   }
   if (review.outcome !== "open") {
-    const ending = (review.subject === "decision" && review.clearance) || review.outcome;
-    const [tone, text] = ENDINGS[ending] ?? ["warn", `It was ${review.outcome}.`];
+    const [tone, text] = ENDINGS[review.outcome] ?? ["warn", `It was ${review.outcome}.`];
     return notice(tone, yours, text);
   }
   const due = review.subject === "proposal" && review.delay?.ends_ms;
@@ -96,16 +96,29 @@ function news(review: wire.Review, own: wire.PublicKey): Content {
   ];
 }
 
+/** The command line prints only the start of an id, which is enough among what is open. */
+async function wholeId({ client, signal }: MemberVisit, name: string, kind: string, start: string) {
+  if (start.length < SHOWN_DIGITS || start.length >= ID_DIGITS) return start;
+  const { decisions, proposals } = await client.pending({ committee: name }, { signal });
+  const ids = (kind === "decision" ? decisions : proposals).map((it) => it.id);
+  const [found, another] = ids.filter((it) => it.startsWith(start));
+  if (found && !another) return found;
+  throw new Invalid(
+    "no single open item has an id that starts so; ask for a link with the whole id",
+  );
+}
+
 export async function itemView(
   visit: MemberVisit,
   name: string,
   kind: "decision" | "rotation",
-  id: string,
+  linked: string,
 ) {
   const outage = el("div", { role: "status" });
   visit.show(heading("Verifying…"), outage);
   const late = notice("bad", "The service has not answered. This page keeps trying.");
   setTimeout(() => fill(outage, late), LATE_AFTER_MS);
+  const id = await persistently({ signal: visit.signal }, () => wholeId(visit, name, kind, linked));
   const verify = <T>(read: (of: Committee) => Promise<T>) =>
     persistently({ signal: visit.signal }, async () => read(await visit.committee(name)));
   if (kind === "decision") return follow(visit, await verify((of) => of.decision(id, visit)));
@@ -125,6 +138,8 @@ async function follow(visit: MemberVisit, item: Decision | Proposal) {
   const [said, outage] = [el("div", { role: "status" }), el("div", { role: "status" })];
   const drawn = new Map<Element, string>();
   let review = await persistently({ signal }, reviewed);
+  /** Whether the desk tells of a vote that the service has not answered. */
+  let isInDoubt = false;
 
   async function reviewed() {
     const first = await item.review(own, { signal });
@@ -141,8 +156,13 @@ async function follow(visit: MemberVisit, item: Decision | Proposal) {
 
   function draw(latest: wire.Review) {
     review = latest;
+    if (isInDoubt && outage.hasChildNodes()) {
+      const recovery = "The service answers again. If your vote is not shown, try again.";
+      fill(desk.status, notice("warn", recovery));
+      isInDoubt = false;
+    }
     fill(outage);
-    redraw(matter, review.missing_policies, () =>
+    redraw(matter, [review.missing_policies, paymentOf(review)], () =>
       review.subject === "proposal"
         ? changesCard(review, own)
         : item.subject === "decision" && [paymentCard(review), payloadCard(review, item)],
@@ -155,8 +175,11 @@ async function follow(visit: MemberVisit, item: Decision | Proposal) {
   async function vote(choice: wire.Choice, warned: readonly string[]) {
     if (choice === "approve") {
       // The person may have read for minutes.
-      draw(await item.review(own, { signal }));
-      if (review.outcome !== "open" || review.warnings.some((it) => !warned.includes(it))) {
+      const read = paymentOf(review);
+      draw(await reviewed());
+      const isNews =
+        paymentOf(review) !== read || review.warnings.some((it) => !warned.includes(it));
+      if (review.outcome !== "open" || isNews) {
         desk.tell(notice("warn", "Nothing was signed, because this has just changed."));
         return;
       }
@@ -169,8 +192,15 @@ async function follow(visit: MemberVisit, item: Decision | Proposal) {
 
   function ballot(): Content {
     const { choices, warnings } = review;
+    const cast = (choice: wire.Choice) => {
+      isInDoubt = false;
+      return vote(choice, warnings).catch((error: unknown) => {
+        isInDoubt = error instanceof Unknown;
+        throw error;
+      });
+    };
     const button = (choice: wire.Choice, label: string, look: string) =>
-      choices.includes(choice) && desk.button(label, look, () => vote(choice, warnings));
+      choices.includes(choice) && desk.button(label, look, () => cast(choice));
     const isConsent = review.subject === "proposal" && review.is_consent;
     const approve = button("approve", isConsent ? "Consent and join" : "Approve", "main");
     const [reject, stop] = [button("reject", "Reject", "bad"), button("withdraw", "Stop", "bad")];

@@ -3,6 +3,7 @@
 import { type ErrorBody, failureOf } from "../errors.js";
 import { Client, type Committee, type Geneses, Invalid, Refused } from "../index.js";
 import type { Settings } from "../node/site.js";
+import { persistently } from "../waiting.js";
 import { type Content, Desk, buttons, el, fill, heading, para, trouble } from "./dom.js";
 import { LATE_AFTER_MS } from "./dom.js";
 import { historyView } from "./history.js";
@@ -26,6 +27,11 @@ function showFailure(error: unknown): void {
   show(heading("This cannot be shown"), trouble(error), buttons(again));
 }
 
+function showOutage(failure: Error): void {
+  if (document.title !== "Connecting…")
+    show(heading("Connecting…"), trouble(failure), para("This page keeps trying."));
+}
+
 async function read<T>(path: string, token?: string, signal?: AbortSignal): Promise<T> {
   const headers = token ? { authorization: `Bearer ${token}` } : undefined;
   const answer = await fetch(path, { headers, signal });
@@ -34,13 +40,17 @@ async function read<T>(path: string, token?: string, signal?: AbortSignal): Prom
   return body as T;
 }
 
+const isWrongToken = (error: unknown) =>
+  error instanceof Refused && error.code === "unauthenticated";
+
 /** The pins, and the token that was needed for them. */
 async function signIn(): Promise<[Geneses, string?]> {
   const saved = localStorage.getItem("token") ?? undefined;
   try {
-    return [await read("/pins.json", saved), saved];
+    const pins = () => read<Geneses>("/pins.json", saved);
+    return [await persistently({ onOutage: showOutage }, pins), saved];
   } catch (error) {
-    if (!(error instanceof Refused && error.code === "unauthenticated")) throw error;
+    if (!isWrongToken(error)) throw error;
   }
   return new Promise((resolve) => {
     const [desk, input] = [new Desk(), el("input", { type: "password", required: true })];
@@ -48,7 +58,10 @@ async function signIn(): Promise<[Geneses, string?]> {
       const token = input.value.trim();
       if (!/^[ -~]+$/.test(token))
         throw new Invalid("a token has only plain letters, digits and signs");
-      resolve([await read("/pins.json", token), token]);
+      const pins = await read<Geneses>("/pins.json", token).catch((error: unknown) => {
+        throw isWrongToken(error) ? new Invalid("the service does not accept this token") : error;
+      });
+      resolve([pins, token]);
       localStorage.setItem("token", token);
     });
     const about = para(
@@ -75,7 +88,8 @@ function route(visit: Visit): Promise<void> | void {
   if (place === "history") return historyView(member, name);
   if (place === "plan") return planView(member);
   if (place === "theft") return theftView(member);
-  if (place !== "committees" || !name || !id) return waitingView(member);
+  const isItem = place === "committees" && (kind === "decisions" || kind === "proposals");
+  if (!isItem || !name || !id) return waitingView(member);
   return itemView(member, name, kind === "proposals" ? "rotation" : "decision", id);
 }
 

@@ -71,7 +71,7 @@ export function payloadCard({ lines, is_text }: Of<"decision">, { payload }: Dec
 export function changeList(changes: Of<"proposal">["changes"], own: wire.PublicKey): Content {
   const change = ([mark, what, detail]: readonly [string, string, string]) => {
     // A line of a policy has no subject.
-    if (!what) return detail;
+    if (!what) return spaced(detail);
     if (what === "frozen") {
       return el(
         "strong",
@@ -101,7 +101,7 @@ export function changesCard(
   ];
   return [
     card("What it changes", changes.length > 0 ? changeList(changes, own) : para("No change.")),
-    policy.length > 0 && card("The policy", list([...policy])),
+    policy.length > 0 && card("The policy", list(policy.map(spaced))),
     folded(`Afterwards it has ${count(seats.length, "key")}`, list(seats.map(seat))),
   ];
 }

@@ -1,9 +1,9 @@
 /** Reporting a stolen key, in every committee that it shares with this person. */
 
 import { type Committee, Failure, type wire } from "../index.js";
-import { inTurns } from "../waiting.js";
+import { inTurns, persistently, sleep } from "../waiting.js";
 import { type Content, Desk, buttons, card, code, count, el, fill, heading } from "./dom.js";
-import { list, notice, para, small } from "./dom.js";
+import { LATE_AFTER_MS, list, notice, para, small } from "./dom.js";
 import type { MemberVisit } from "./visit.js";
 
 interface Holder {
@@ -79,31 +79,49 @@ const labelOf = (holder: Holder) =>
   [...holder.names].sort().join(", ") + (holder.sits ? "" : " (a FORMER key)");
 
 export async function theftView(visit: MemberVisit): Promise<void> {
-  visit.show(heading("Report a theft"), para("Verifying your committees…"));
-  const { holders, unread } = await colleagues(visit);
-  const lacking = () =>
-    unread.length > 0 &&
-    notice("bad", `This leaves out what could not be read: ${unread.join(", ")}.`);
-  const row = (holder: Holder) => {
-    const onclick = () => {
-      confirmView(visit, holder, lacking());
-      return false;
+  const { signal, show } = visit;
+  show(heading("Report a theft"), para("Verifying your committees…"));
+  const chosen = new AbortController();
+  let drawn = "";
+
+  function draw(holders: Holder[], unread: string[]) {
+    const basis = JSON.stringify([
+      holders.map((it) => [it.key, namesOf(it.committees)]).sort(),
+      unread,
+    ]);
+    if (chosen.signal.aborted || basis === drawn) return;
+    drawn = basis;
+    const lacking = (more?: string) =>
+      unread.length > 0 &&
+      notice("bad", `This leaves out what could not be read: ${unread.join(", ")}.`, more);
+    const row = (holder: Holder) => {
+      const onclick = () => {
+        chosen.abort();
+        confirmView(visit, holder, lacking());
+        return false;
+      };
+      const about = [el("strong", { translate: false }, labelOf(holder)), small(code(holder.key))];
+      return el("a", { className: "card", href: "#/theft", onclick }, about);
     };
-    const about = [el("strong", { translate: false }, labelOf(holder)), small(code(holder.key))];
-    return el("a", { className: "card", href: "#/theft", onclick }, about);
-  };
-  visit.show(
-    heading("Report a theft"),
-    lacking(),
-    para(
+    show(
+      heading("Report a theft"),
+      lacking(" This page keeps trying."),
       holders.length > 0
-        ? "Whose key is stolen?"
-        : "No committee was found in which you have a seat.",
-    ),
-    holders
-      .sort((a, b) => Number(b.sits) - Number(a.sits) || labelOf(a).localeCompare(labelOf(b)))
-      .map(row),
-  );
+        ? para("Whose key is stolen?")
+        : unread.length === 0 && para("No committee was found in which you have a seat."),
+      holders
+        .sort((a, b) => Number(b.sits) - Number(a.sits) || labelOf(a).localeCompare(labelOf(b)))
+        .map(row),
+    );
+  }
+
+  const onOutage = () => drawn || draw([], ["your committees"]);
+  while (!chosen.signal.aborted) {
+    const { holders, unread } = await persistently({ signal, onOutage }, () => colleagues(visit));
+    draw(holders, unread.sort());
+    if (unread.length === 0) return;
+    await sleep(LATE_AFTER_MS, signal);
+  }
 }
 
 /** Where the key sits and this person cannot report it. */

@@ -3,7 +3,7 @@ import { Refused } from "../errors.js";
 import { Inbox } from "../inbox.js";
 import type { Client, Decision, Rotation, wire } from "../index.js";
 import type { Vetoable } from "../vetoes.js";
-import { persistently, sleep } from "../waiting.js";
+import { Mailbox, persistently, sleep } from "../waiting.js";
 import { LATE_AFTER_MS, count, el, fill, heading, notice, para, small, time } from "./dom.js";
 import { LOOK_EVERY_MS, waitingProposals } from "./vetoes.js";
 import type { MemberVisit } from "./visit.js";
@@ -16,8 +16,10 @@ const RELIST_EVERY_MS = 3000;
 /** A long list takes time to send and to verify, so it is read less often. */
 const MS_PER_ITEM = 5;
 const MOST_SHOWN = 200;
-/** An operator can narrow a credential while the page is open. */
-const RECHECK_TOKEN_EVERY_MS = 60_000;
+/** Each list is followed by a check of the token against every pin. */
+const MS_PER_PIN = 10;
+/** Reports of theft take one read for each pin. */
+const REPORTS_MS_PER_PIN = 300;
 const MOST_ATTESTED = 200;
 
 type Item = Decision | Rotation | Vetoable;
@@ -94,12 +96,9 @@ class Listing {
   readonly items = new Map<string, Item>();
   tooNew = 0;
   readonly strangers = new Set<string>();
-  /** When it caught up. */
+  hasCaughtUp = false;
+  /** When it had caught up, and the token had been checked after that. */
   wholeAt?: number;
-
-  get lastsMs(): number {
-    return RELIST_EVERY_MS + MS_PER_ITEM * this.items.size;
-  }
 }
 
 /**
@@ -140,8 +139,11 @@ export async function waitingView(visit: MemberVisit) {
   show(heading("Waiting for you"), status, rows);
   let [latest, lastWhole]: [Listing, Listing?] = [new Listing()];
   let [isLate, why, timer, drawn] = [false, "", 0, ""];
-  /** Why the token cannot read some pinned committee, once that is known. */
-  let unread: string | undefined;
+  const [names, unchecked] = [Object.keys(pins), new Mailbox<Listing>()];
+  const lifeMs = (it: Listing) =>
+    RELIST_EVERY_MS + MS_PER_PIN * names.length + MS_PER_ITEM * it.items.size;
+  /** Why the token cannot read some pinned committee. */
+  let unread = "";
   let reported = "";
   /** The stream gives nothing before it has its chains, and these must not wait for that. */
   let urgent: Vetoable[] = [];
@@ -158,10 +160,9 @@ export async function waitingView(visit: MemberVisit) {
       ? "No other committee has an item for you."
       : "Nothing waits for you.";
     const none = unread ? "The list is empty, but may not be whole." : noneRead;
-    const isKnown = lastWhole && (all.length > 0 || unread !== undefined);
     const found = all.length > 0 ? `${count(all.length, "item")}.` : none;
     const listed = shown.map((it) => [it.id, alarmOf(it)]);
-    const basis = [isLate, why, !isKnown, found, tooNew, strangers, unread, reported, listed];
+    const basis = [isLate, why, !lastWhole, found, tooNew, strangers, unread, reported, listed];
     // What has not changed must stay under the finger, and not be read aloud again.
     if (drawn === JSON.stringify(basis)) return;
     drawn = JSON.stringify(basis);
@@ -171,7 +172,7 @@ export async function waitingView(visit: MemberVisit) {
       isLate
         ? notice("bad", doubt, why && small(why))
         : para(
-            isKnown ? found : "Looking…",
+            lastWhole ? found : "Looking…",
             all.length > MOST_SHOWN && ` These ${MOST_SHOWN} come first.`,
           ),
       strangers &&
@@ -210,7 +211,7 @@ export async function waitingView(visit: MemberVisit) {
   const inbox = new Inbox(client, [signer.publicKey], { pinned: pins, signal, onOutage });
   expectWholeIn(0);
   draw();
-  await Promise.all([list(), checkToken(), lookAhead()]);
+  await Promise.all([list(), checkToken(), lookAhead(), lookForReports()]);
 
   async function lookAhead() {
     for (;;) {
@@ -220,13 +221,25 @@ export async function waitingView(visit: MemberVisit) {
     }
   }
 
-  async function checkToken() {
+  async function lookForReports() {
     for (;;) {
-      unread = await whyUnread(client, Object.keys(pins), signal);
+      reported = await reportedAmong(client, names, signal);
       draw();
-      reported = await reportedAmong(client, Object.keys(pins), signal);
+      await sleep(RELIST_EVERY_MS + REPORTS_MS_PER_PIN * names.length, signal);
+    }
+  }
+
+  function noteWhole(it: Listing) {
+    expectWholeIn(lifeMs(it) + MS_PER_ITEM * it.items.size);
+  }
+
+  /** An operator can narrow a credential at any time, so only a later check shows that a list is whole. */
+  async function checkToken() {
+    for (let it; (it = await unchecked.take(signal));) {
+      unread = await whyUnread(client, names, signal);
+      [lastWhole, it.wholeAt] = [it, performance.now()];
+      noteWhole(it);
       draw();
-      await sleep(RECHECK_TOKEN_EVERY_MS, signal);
     }
   }
 
@@ -243,12 +256,11 @@ export async function waitingView(visit: MemberVisit) {
         latest.tooNew += unrecognized.length;
         for (const it of strangers) latest.strangers.add(it);
         for (const [it] of contradicted) latest.strangers.add(it);
-        if (caughtUp) {
-          [lastWhole, latest.wholeAt] = [latest, latest.wholeAt ?? performance.now()];
-          expectWholeIn(latest.lastsMs + MS_PER_ITEM * latest.items.size);
-        }
+        if (caughtUp && !latest.hasCaughtUp) unchecked.put(latest);
+        if (caughtUp && latest === lastWhole) noteWhole(latest);
+        latest.hasCaughtUp ||= caughtUp;
         draw();
-        if (performance.now() - (latest.wholeAt ?? Infinity) > latest.lastsMs) break;
+        if (performance.now() - (latest.wholeAt ?? Infinity) > lifeMs(latest)) break;
       }
     }
   }

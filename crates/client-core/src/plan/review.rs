@@ -53,10 +53,10 @@ impl Review {
     /// It is drawn only from what a signature binds.
     pub fn of<'a>(steps: impl IntoIterator<Item = &'a Step>, policies: &Policies) -> Self {
         let (mut founders, mut groups) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        let (mut submit_by_ms, mut edits) = (None, BTreeMap::new());
+        let (mut submit_by_ms, mut edits) = (None, BTreeMap::from([(Vec::new(), Vec::new())]));
         for step in steps {
             let (committee, new) = (step.next().committee(), step.next().config());
-            let (changes, seats) = match step {
+            let (mut changes, seats) = match step {
                 Step::Found(_) => {
                     new.holders()
                         .for_each(|(name, key)| *founders.entry((name, *key)).or_insert(0) += 1);
@@ -69,8 +69,13 @@ impl Review {
             };
             // A document may be long, so its lines are added only once the committees are grouped.
             let (old, new) = step.configs();
-            let edit = Policies::wanted_for(old, new);
-            edits.entry(edit.clone()).or_insert_with(|| policies.changes(old, new));
+            let mut edit = Policies::wanted_for(old, new);
+            if old.is_some_and(|it| it.policy == new.policy) {
+                changes.extend(policies.changes(old, new));
+                edit.clear();
+            } else {
+                edits.entry(edit.clone()).or_insert_with(|| policies.changes(old, new));
+            }
             groups.entry((old.is_none(), changes, edit)).or_default().push((committee, seats));
         }
         let group = |((is_new, changes, edit), committees)| Group {

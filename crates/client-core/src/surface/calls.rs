@@ -182,6 +182,8 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         ) => {
             saved::leavers(leavers)?.judge(&certificate, saved::clearance(&certificate, &live, held_as)?)
         },
+        "standing"(view: reply::DecisionView) =>
+            crate::words::standing(view.tally.outcome, view.stopper(), view.tally.clearance),
         // The cause and the remedy, if that clearance is a hold.
         "held"(certificate: Certificate, live: Epoch, clearance: Clearance, leavers: Option<String>) => {
             crate::Held::explaining(clearance, &certificate, &live, &saved::leavers(leavers)?)
@@ -196,6 +198,15 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         ) => {
             let claimed = claimed.map(|(from_ms, until_ms)| from_ms..until_ms);
             Section { last: &last, listings: &listings, decisions: &decisions, claimed }.check(&trust)?
+        },
+        // `chain` is verified. It gives the number of references that have a voucher which counts.
+        "check_vouchers"(
+            chain: Chain,
+            vouchers: Vec<quorate_gate_api::Voucher>,
+            policies: crate::Policies,
+        ) => {
+            let chain = Vec::from_iter(chain.links.iter().map(|it| &**it.epoch()));
+            crate::ledger::Ledger::of(&vouchers, &chain, &policies)?.entries().len()
         },
         // All of those at once, on the text of files, so that the host rounds no number in them.
         "verify_saved"(

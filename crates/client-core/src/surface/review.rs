@@ -11,6 +11,7 @@ use quorate_protocol::reply::{Cast, Outcome, ProposalView};
 use quorate_protocol::*;
 use schemars::JsonSchema;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 /// An item as one key should see it. All is verified, but for reports of theft, and a proposal's
@@ -58,6 +59,8 @@ enum Matter {
         held: Option<Held>,
         /// What it would pay, if its committee has a policy.
         payment: Option<Payment>,
+        /// Its outcome, in whole sentences.
+        standing: String,
         /// Who has stopped it.
         stopper: Option<Name>,
         /// Each member who said why it rejects, and those words, which have such escapes too.
@@ -197,7 +200,8 @@ fn of_decision(
         is_text: text.is_ok(),
         clearance,
         held,
-        payment: policies.payment_of(&it.epoch, open),
+        payment: policies.payment_of(&it.epoch, &[&live], open),
+        standing: words::standing(it.outcome, it.stopper(), clearance),
         stopper: it.stopper(),
         reasons: it.reasons().map(|(name, why)| (name, visible::line(why).collect())).collect(),
     };
@@ -206,6 +210,8 @@ fn of_decision(
     choices.retain(|it| is_sound || *it != Choice::Approve);
     choices
         .extend((it.epoch.is_stopper(voter) && open.opener != *voter).then_some(Choice::Withdraw));
+    let wanted = it.epoch.config().policy.into_iter().chain(live.config().policy);
+    let missing_policies = policies.lacking(BTreeSet::from_iter(wanted));
     let objection = Hindsight::of(it, live).objection(&it.epoch, &open.opener, voter);
     Ok(Review {
         outcome: it.outcome,
@@ -215,7 +221,7 @@ fn of_decision(
         conditions,
         votes,
         choices,
-        missing_policies: policies.lacking(it.epoch.config().policy),
+        missing_policies,
         matter,
     })
 }

@@ -156,7 +156,15 @@ impl Verified {
             |it: &'a Findings| Ok((it.committee, (&it.chain, holds::newest(pins, it.last())?)));
         let committees = self.committees.values().map(known).collect::<Result<_>>()?;
         let outcomes = self.seen.iter().map(|(id, (_, outcome))| (*id, *outcome)).collect();
-        Ok(Report { committees, outcomes, held: &self.held.clearances, unvouched: &self.unvouched })
+        let ledgers =
+            self.committees.iter().map(|(name, it)| (*name, &it.payments.ledger)).collect();
+        Ok(Report {
+            committees,
+            outcomes,
+            ledgers,
+            held: &self.held.clearances,
+            unvouched: &self.unvouched,
+        })
     }
 }
 

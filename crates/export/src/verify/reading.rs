@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail};
 use quorate_client::ClusterFile;
 use quorate_client::Policies;
 use quorate_client::completeness::Section;
+use quorate_client::ledger::Untaken;
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_files::{json::parse_json, open_text};
 use quorate_gate_api::VoucherError;
@@ -138,7 +139,18 @@ impl<'a> Verifier<'a> {
                 Some(Entry::Listing(it)) if export_began.is_some() => {
                     self.section.listings.push(*it)
                 }
-                Some(Entry::Export { .. } | Entry::End { .. } | Entry::Listing(_)) => {
+                Some(Entry::Payment(word))
+                    if let Some((_, committee, _)) = export_began
+                        && let Some(findings) = self.committees.get_mut(&committee) =>
+                {
+                    findings.payments.settle(word)
+                }
+                Some(
+                    Entry::Export { .. }
+                    | Entry::End { .. }
+                    | Entry::Listing(_)
+                    | Entry::Payment(_),
+                ) => {
                     return Err(unverified("lines were added to the export, or taken out"));
                 }
                 Some(Entry::Unproven(view)) => {
@@ -258,19 +270,17 @@ impl<'a> Verifier<'a> {
             .find(|it| it.genesis == voucher.genesis)
             .ok_or_else(stranger)?;
         let chain = Vec::from_iter(findings.chain.links.iter().map(|it| &**it.epoch()));
-        while let Err(why) = voucher.check_for_audit(&chain, |it| self.policies.get(it).cloned()) {
-            let VoucherError::Lacks(hash) = why else { return Err(stranger()) };
-            let lack = || unverified(format!("{why}; pass --policies FOLDER"));
-            self.policies.add((self.documents)(hash)?.ok_or_else(lack)?);
+        loop {
+            match findings.payments.ledger.take(voucher, &chain, &self.policies) {
+                Ok(()) => return Ok(()),
+                Err(Untaken::Unverified(why @ VoucherError::Lacks(hash))) => {
+                    let lack = || unverified(format!("{why}; pass --policies FOLDER"));
+                    self.policies.add((self.documents)(hash)?.ok_or_else(lack)?);
+                }
+                Err(Untaken::Unverified(_)) => return Err(stranger()),
+                Err(why) => return Err(unverified(why)),
+            }
         }
-        // A thief may have made it, so its approval counts as having none.
-        if findings.last().has_revoked(&voucher.gate.key) || findings.payments.add(voucher) {
-            return Ok(());
-        }
-        Err(unverified(format!(
-            "two vouchers disagree on the reference {:?}",
-            voucher.reference.as_str()
-        )))
     }
 
     fn take_certificate(&mut self, certificate: Certificate) -> Result<()> {

@@ -9,12 +9,12 @@ use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use quorate_client::Client;
 use quorate_crypto::Hash;
-use quorate_export::{AllowedGaps, Coverage, Export, Host, Summary, Voucher, dates};
+use quorate_export::{AllowedGaps, Answer, Coverage, Export, Host, Summary, dates};
 use quorate_policy::Policy;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::{Millis, Name, Reference};
-use quorate_relay::status::RelayClient;
+use quorate_relay::status::{RelayClient, Status};
 use quorate_session::error::all_reached;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -47,7 +47,7 @@ pub enum Command {
         /// Only decisions that may have opened at or after this time, such as 2027-01-01 (UTC) or 2027-01-01T09:30:00+01:00
         #[arg(long, value_name = "TIME", value_parser = dates::parse)]
         since: Option<Millis>,
-        /// Only decisions that this earlier export lacks, or has as open. It rests on no clock
+        /// Go on from this earlier export, with what it lacks, has as open, or has as a payment that was not final. The two may overlap, and `verify` of both counts everything once
         #[arg(long, value_name = "EXPORT", conflicts_with = "since")]
         after: Option<PathBuf>,
         /// Only decisions whose opening is dated before this time
@@ -82,9 +82,14 @@ impl Host for Desk<'_> {
         self.session.history_for(receipt).await
     }
 
-    async fn voucher(&self, vault: Name, reference: &Reference) -> Result<Option<Voucher>> {
+    async fn payment(&self, vault: Name, reference: &Reference) -> Result<Option<Answer>> {
         let Some(relay) = &self.relay else { return Ok(None) };
-        Ok(relay.status(vault, reference).await?.voucher)
+        let Status { voucher, candidates: mut vouchers, is_final, .. } =
+            relay.status(vault, reference).await?;
+        let transaction = voucher.as_ref().and_then(|it| Some(it.transaction?.hash));
+        let other = voucher.filter(|it| !vouchers.contains(it));
+        vouchers.extend(other);
+        Ok(Some(Answer { vouchers, transaction, is_final }))
     }
 
     async fn policy(&self, hash: Hash) -> Result<Arc<Policy>> {

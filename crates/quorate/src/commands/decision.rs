@@ -247,7 +247,7 @@ async fn print(session: &Session, certificate: &VerifiedCertificate) -> Result<(
         false => alarms::beside_decision(session, certificate).await?.1,
     };
     session.print(&to_json(certificate, &verdict), || {
-        let payment = session.payment(&certificate.epoch, &certificate.open.body);
+        let payment = session.payment(&certificate.epoch, &verdict.live, &certificate.open.body);
         show_under(judged(certificate, &verdict), certificate, &hindsight, payment) + &reported
     })
 }
@@ -341,7 +341,7 @@ fn judged(certificate: &Certificate, verdict: &Verdict) -> String {
 /// A decision as of an epoch alone, with no read of its committee.
 pub fn show(certificate: &Certificate, hindsight: &Hindsight) -> String {
     let clearance = certificate.clearance(&hindsight.live);
-    let payment = Policies::default().payment_of(&certificate.epoch, &certificate.open.body);
+    let payment = Policies::default().payment_of(&certificate.epoch, &[], &certificate.open.body);
     let payment = payment.map(|it| Payment { warning: None, ..it });
     show_under(headline(certificate, clearance), certificate, hindsight, payment)
 }

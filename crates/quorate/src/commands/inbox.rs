@@ -84,15 +84,19 @@ async fn decision(
     view: &DecisionView,
 ) -> ([String; 6], String) {
     let (committee, id) = (view.committee, short(view.id));
-    let about = match client.certificate(committee, view.id).await {
-        Ok(it) => {
-            let payment = session.payment(&it.epoch, &it.open.body).and_then(|it| it.words);
-            payment.unwrap_or_else(|| describe::preview(&it.open.body.payload))
-        }
-        Err(why) => format!("({why})"),
+    let read = async {
+        let it = client.certificate(committee, view.id).await?;
+        let live = match it.epoch.config().policy {
+            Some(_) => client.committee(committee).await?.epoch,
+            None => it.epoch.clone(),
+        };
+        let payment = session.payment(&it.epoch, &live, &it.open.body).unwrap_or_default();
+        let about = payment.words.unwrap_or_else(|| describe::preview(&it.open.body.payload));
+        Ok::<_, Failure>((about, payment.warning))
     };
+    let (about, doubt) = read.await.unwrap_or_else(|why| (format!("({why})"), None));
     let warning = |doubt: &String| format!("WARNING: {committee} {id}: {doubt}\n");
-    let warnings = doubts(client, view).await.iter().map(warning).collect();
+    let warnings = doubts(client, view).await.iter().chain(&doubt).map(warning).collect();
     let approvals = describe::approvals(view);
     let expires = from_now(view.deadline_ms);
     (["decision".into(), committee.to_string(), id, approvals, expires, about], warnings)

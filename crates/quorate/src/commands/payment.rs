@@ -8,6 +8,7 @@ use quorate_client::Policies;
 use quorate_crypto::Hash;
 use quorate_export::lacking_document;
 use quorate_policy::Policy;
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Name, Reference};
 use quorate_relay::status::{RelayClient, State, Status};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 
 /// The exit code of a payment that has ended without paying.
 const NOT_PAID: u8 = 8;
+const GLANCE: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -36,11 +38,17 @@ pub struct Args {
 pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args) -> Result<()> {
     let (relay, started) = (RelayClient::new(&relay)?, Instant::now());
     let status = loop {
+        // The relay's answer comes second, so that it tells of the rejection.
+        let is_rejected = wait.is_some() && is_rejected(session, vault, &reference).await;
         let (answer, is_late) =
             (relay.status(vault, &reference).await, started.elapsed() >= wait.unwrap_or_default());
         match answer {
             Ok(it) if is_late || it.has_ended() => break it,
-            Err(why) if is_late => return Err(why),
+            Ok(it) if is_rejected && it.state == State::Unsigned => break it,
+            Err(why) if is_late => {
+                let why = format!("whether it was paid is not known: {why:#}");
+                return Err(exit::Stop::Undecided(why).into());
+            }
             _ => tokio::time::sleep(POLL).await,
         }
     };
@@ -57,6 +65,13 @@ pub async fn run(session: &Session, Args { vault, reference, relay, wait }: Args
         }
     };
     Err(Partly { code, summary: summary.into() }.into())
+}
+
+/// It only ends a wait early, so the service's word will do, and so will a failure to get it.
+async fn is_rejected(session: &Session, vault: Name, reference: &Reference) -> bool {
+    let Ok(client) = session.client() else { return false };
+    let found = tokio::time::timeout(GLANCE, client.referenced(vault, reference.clone())).await;
+    matches!(found, Ok(Ok(it)) if it.tally.outcome == Outcome::Rejected)
 }
 
 /// Checks the gate's voucher against the vault's chain.

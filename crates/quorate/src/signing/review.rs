@@ -75,7 +75,7 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
             facts.extend(times(terms));
             // An open signs no epoch, so a file's own could name any policy, and any address "Acme".
             let payment =
-                known.and_then(|it| item.policies.payment(it.config(), payload, *rule, None));
+                known.and_then(|it| item.policies.payment(it.config(), &[], payload, *rule, None));
             (
                 format!("OPEN a decision in {committee}"),
                 describe::payment(payment) + &describe::payload(payload),
@@ -131,7 +131,8 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
                 _ => "Votes are final.\n",
             };
             let deed = if is_stop { "STOP".into() } else { shout(choice) };
-            let payment = describe::payment(item.policies.payment_of(epoch, &open.body));
+            let later = Vec::from_iter(pinned.into_iter().chain(hindsight.map(|it| &*it.live)));
+            let payment = describe::payment(item.policies.payment_of(epoch, &later, &open.body));
             (
                 format!("{deed} a decision of {committee}"),
                 payment + &describe::payload(&open.body.payload) + &warnings,

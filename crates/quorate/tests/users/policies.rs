@@ -250,3 +250,84 @@ fn a_trace_gives_each_step_with_its_reason() {
     assert!(steps.iter().all(|it| it["at_ms"].is_u64()));
     assert_eq!(trace["payment"]["words"], "20 ETH to Acme");
 }
+
+#[test]
+fn a_review_names_no_payee_that_the_live_policy_names_otherwise() {
+    let desk = vaults("");
+    let id = desk.id(&format!("{PAY} --reference w-1"));
+    let approve = format!("quorate decision approve v0 {id}");
+    desk.ok(&format!("{approve} --out early.json"));
+    let enact = |text: String| {
+        desk.write("next.toml", text);
+        desk.ok("quorate rotation propose v0 --policy next.toml --approve -y -k a.key -k b.key");
+    };
+    let screens = |words: &str| {
+        desk.ok(&format!("rm -f vote.json && {approve} --out vote.json"));
+        for command in [
+            "quorate inbox -k a.key".to_owned(),
+            format!("quorate decision show v0 {id}"),
+            "quorate decision trace v0 w-1".into(),
+            "quorate sign early.json --review".into(),
+            format!("{ELSEWHERE} quorate sign vote.json --review"),
+        ] {
+            let said = desk.exits(0, &command, words);
+            assert!(said.contains("WARNING") && !said.contains("Pays 20 ETH to Acme"), "{said}");
+        }
+    };
+    enact(policy("40 ETH").replace("Acme", "Globex"));
+    screens("under the live policy it is 20 ETH to Globex");
+    enact(policy("40 ETH").replace(ACME, &format!("0x{}", "b".repeat(40))));
+    screens("the live policy refuses it");
+
+    enact(policy("10 ETH"));
+    let review = desk.exits(0, &format!("{approve} -y -k a.key"), "Pays 20 ETH to Acme.");
+    assert!(review.contains("pays at most 10 ETH"), "{review}");
+    // A machine that has only the old document cannot tell what the address is called now.
+    let show = format!("{ELSEWHERE} quorate decision show v0 {id} --policies .");
+    desk.ok("rm next.toml");
+    desk.exits(0, &show, &format!("Pays 20 ETH to {ACME}."));
+}
+
+#[test]
+fn a_rotation_that_drops_the_gate_is_refused_unless_it_revokes() {
+    let desk = vaults("");
+    desk.write("list.toml", list("").replace("2 of a,b,c; 1 of gate", "1 of gate; 3 of a,b,c"));
+    desk.exits(2, "quorate plan list.toml --out drop.json", "must be the gate alone");
+    let drop = "quorate rotation propose v0 --rule 'large=1 of gate; 3 of a,b,c' --approve -y -k a.key -k b.key";
+    desk.exits(2, drop, "must be the gate alone");
+    desk.exits(2, &format!("{ELSEWHERE} {drop}"), "no longer ends with gate");
+    let drop = drop.replace("1 of gate; ", "");
+    let said = desk.exits(0, &format!("{ELSEWHERE} {drop} --revoke gate.pub"), "is executed");
+    assert!(said.contains("WARNING: the gate may refuse transfers"), "{said}");
+    desk.exits(0, &format!("{PAY} -y --reference w-1"), "its rule does not end with the gate");
+}
+
+#[test]
+fn a_review_warns_of_a_tier_whose_opener_leaves_and_of_an_open_that_the_policy_refuses() {
+    let desk = vaults("");
+    desk.write("next.toml", policy("40 ETH").replace("] }\n", "], openers = ['bot'] }\n"));
+    let propose = "quorate rotation propose v0 --approve -y -k a.key -k b.key";
+    desk.ok(&format!("{propose} --policy next.toml"));
+    desk.exits(0, &format!("{} -y", PAY.replace("20 ETH", "41 ETH")), "pays at most 40 ETH");
+    desk.exits(0, &format!("{propose} --remove bot"), "lists bot, who is not a member");
+}
+
+#[test]
+fn no_screen_tells_to_open_a_held_transfer_again() {
+    let desk = vaults("");
+    let id = desk.id(&format!("{PAY} --reference w-1"));
+    desk.ok(&format!("quorate decision approve v0 {id} -y -k a.key -k c.key -k gate.key"));
+    desk.ok("quorate rotation propose v0 --revoke bot.pub --approve -y -k a.key -k b.key");
+    desk.ok("quorate audit export v0 --out audit.jsonl");
+    for command in
+        ["decision trace v0 w-1", &format!("decision show v0 {id}"), "verify audit.jsonl"]
+    {
+        let (_, said) = desk.run(&format!("quorate {command}"));
+        let is_safe =
+            said.contains("`quorate payment` verifies") && !said.contains("new reference");
+        assert!(is_safe, "{command}: {said}");
+    }
+    // The reply to an open does not say whether its committee is a vault.
+    let (_, said) = desk.run(&format!("{} --reference w-1 -y", PAY.replace("bot.key", "a.key")));
+    assert!(!said.contains("new reference"), "{said}");
+}

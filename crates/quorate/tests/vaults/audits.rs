@@ -1,6 +1,7 @@
 //! An export links each approval to its transaction, and `verify` checks the link offline.
 
-use crate::rig::Rig;
+use crate::rig::{ETH, Rig, until};
+use serde_json::json;
 
 #[test]
 fn an_export_links_each_approval_to_its_transaction() {
@@ -40,4 +41,60 @@ fn an_export_links_each_approval_to_its_transaction() {
     let voucher = |hash: &String| export.lines().find(|it| it.contains(hash)).unwrap();
     desk.write("cut.jsonl", export.replace(voucher(&hashes[1]), voucher(&hashes[0])));
     desk.exits(0, "quorate verify cut.jsonl", "with 1 MISSING");
+}
+
+#[test]
+fn monthly_exports_have_each_payment_once_with_the_transaction_that_was_mined() {
+    let mut rig = Rig::new(1, "--no-mining");
+    rig.start_relay("--confirmations 1 --raise-after 1h");
+    rig.open("unfunded", "150 ETH");
+    rig.await_status("unfunded", "has too little");
+    rig.open("slow", "1 ETH");
+    let pending = rig.await_line("relay", "slow signed ");
+    let export = |rig: &Rig, month: &str, options: &str| {
+        rig.desk.ok(&format!("quorate audit export v0 --out {month}.jsonl {options}"));
+    };
+    let relay = |rig: &Rig, after: &str| format!("--relay {} {after}", rig.relay_url());
+    export(&rig, "jan", &relay(&rig, "--csv jan.csv"));
+    assert!(rig.desk.read("jan.csv").contains("NOT KNOWN TO BE FINAL"));
+    // Release 0.10.0 did not say how a payment stood.
+    let jan = rig.desk.read("jan.jsonl");
+    let old = jan.lines().filter(|it| !it.starts_with(r#"{"payment""#));
+    rig.desk.write("old.jsonl", String::from_iter(old.map(|it| format!("{it}\n"))));
+    export(&rig, "feb", "--after old.jsonl");
+    rig.desk.exits(0, "quorate verify feb.jsonl", "2 approvals without a voucher");
+
+    rig.start_relay("--confirmations 1 --raise-after 1s");
+    until("a higher fee", || {
+        let first = rig.rpc("eth_getTransactionByHash", json!([pending]));
+        first.is_null().then_some(()).ok_or(rig.desk.read("relay.log"))
+    });
+    // A decision that stays open makes the next export repeat all that came after it.
+    rig.open_all("manned", [(0, "undecided".into(), "1 ETH")]);
+    rig.open("late", "1 ETH");
+    rig.fund(rig.accounts[0], 300 * ETH);
+    until("all three blocks", || {
+        rig.rpc("evm_mine", json!([]));
+        (rig.mined() == 3).then_some(()).ok_or(rig.desk.read("relay.log"))
+    });
+    let mined = ["slow", "late", "unfunded"].map(|reference| {
+        rig.await_status(reference, "is paid by");
+        let status = rig.desk.json(&rig.payment(reference));
+        status["voucher"]["transaction"]["hash"].as_str().unwrap().to_owned()
+    });
+    assert_ne!(mined[0], pending);
+    export(&rig, "mar", &relay(&rig, "--after feb.jsonl"));
+    export(&rig, "apr", &relay(&rig, "--after mar.jsonl"));
+    assert!(!rig.desk.read("apr.jsonl").contains(r#""reference":"slow""#));
+
+    for months in ["jan feb mar apr", "apr mar feb jan"] {
+        let files = months.replace(' ', ".jsonl ") + ".jsonl";
+        let verify = format!("rm -f all.csv && quorate verify {files} --csv all.csv");
+        let said = rig.desk.exits(0, &verify, "3 transactions, 0 never paid, and 0 approvals");
+        assert!(!said.contains("MISSING") && !said.contains("be final"), "{said}");
+        let sheet = rig.desk.read("all.csv");
+        let rows = Vec::from_iter(sheet.lines().filter(|it| it.contains(",payment,")));
+        assert_eq!(rows.len(), 3, "{sheet}");
+        assert!(mined.iter().all(|hash| sheet.contains(hash)) && !sheet.contains(&pending));
+    }
 }

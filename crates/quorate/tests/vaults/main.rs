@@ -15,3 +15,4 @@ mod prometheus;
 mod rig;
 mod tokens;
 mod transfers;
+mod words;

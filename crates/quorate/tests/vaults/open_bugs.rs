@@ -1,7 +1,5 @@
 //! Bugs of the gate, the relay and their commands that are still open.
 
-mod words;
-
 use crate::rig::{ETH, Program, Rig, await_line, start, until, with_tools};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};

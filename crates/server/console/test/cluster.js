@@ -32,6 +32,9 @@ export const run = async (program, ...args) =>
 /** @type {(name: string) => Promise<string>} */
 export const read = async (name) => (await readFile(join(directory, name), "utf8")).trim();
 
+/** @type {(name: string, text: string) => Promise<void>} */
+export const write = (name, text) => writeFile(join(directory, name), text);
+
 /** @type {(command: string, ...args: string[]) => Promise<string>} */
 export const cluster = (command, ...args) =>
   run("quorate", "cluster", command, "--dir", MACHINE, ...args);

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
-import { SLOW_TOKEN, as, read, run } from "./cluster.js";
+import { SLOW_TOKEN, as, read, run, write } from "./cluster.js";
 import {
   DESK,
   PHONE,
@@ -663,4 +663,39 @@ void test("a stop is named, and what Find has found is what the page to approve 
     /^https:\/\/approve\.example\/#\/committees\/stoppable\/decisions\/[0-9a-f]{80}$/,
   );
   await page.getByLabel("Your page").clear();
+});
+
+void test("a stop of a decision that is interrupted is not taken for its outcome", async () => {
+  await page.route(/\/stoppable\/(decisions|references)/, async (request) => {
+    const response = await request.fetch();
+    const body = (await response.text()).replace(/"withdrawn"/g, '"interrupted"');
+    await request.fulfill({ response, body });
+  });
+  await visit("committees/stoppable");
+  const shown = await find("w-1");
+  assert.match(shown, /decision interrupted .* It may have been paid before/);
+  assert.doesNotMatch(shown, /stopped by/);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+void test("a held transfer is not told to be opened again", async () => {
+  const policy = `chain = 1
+max_fee = "0.005 ETH"
+limits = [{ amount = "500 ETH", per = "24h" }]
+assets.ETH = { decimals = 18 }
+addresses.Acme = "0x${"a".repeat(40)}"
+tiers.large = { up_to = ["40 ETH"] }
+`;
+  await write("vault.toml", policy);
+  const members = ["alice.pub", "bob.pub", "carol.pub", "--rotation-threshold", "2"];
+  const terms = ["--rule", "large=1 of bob; 1 of carol", "--policy", "vault.toml"];
+  await as("alice bob carol", "committee", "found", "paying", ...members, ...terms);
+  const transfer = ["--pay", "1 ETH", "--to", "Acme", "--rule", "large", "--reference", "w-1"];
+  const id = await as("alice", "decision", "open", "paying", ...transfer);
+  await as("bob carol", "decision", "approve", "paying", id);
+  await propose("bob carol", "paying", "--revoke", "alice.pub");
+  await visit(`committees/paying/decisions/${id}`);
+  const shown = await textOf(main);
+  assert.match(shown, /This hold never ends.* only if `quorate payment` verifies/);
+  assert.doesNotMatch(shown, /new reference/);
 });

@@ -188,13 +188,14 @@ impl Planner<'_> {
         let reject = async |opened: &Lingering| -> Result<_> {
             let found = self.session.decision(plan.live.committee(), opened.id).await?.into_inner();
             let voted =
-                |key| found.approvals.iter().chain(&found.rejections).any(|by| by.key == key);
-            let can_vote =
-                self.any_of_ours(|key| found.jury().is_ok_and(|it| it.has(key)) && !voted(*key));
+                Vec::from_iter(found.approvals.iter().chain(&found.rejections).map(|by| by.key));
+            let can_vote = self.any_of_ours(|key| {
+                found.jury().is_ok_and(|it| it.has(key)) && !voted.contains(key)
+            });
             // The list was only the server's word for who opened it.
             let is_wanted = found.open.body.opener == self.goal.old && can_vote;
             let act = Act::VoteOnDecision { choice: Choice::Reject, open: found.open };
-            Ok(is_wanted.then(|| Signable::new(found.epoch, act)))
+            Ok(is_wanted.then(|| Signable { voted, ..Signable::new(found.epoch, act) }))
         };
         let mut items = Vec::new();
         for it in plan.lingering.iter().filter(|it| it.opened) {

@@ -163,7 +163,8 @@ impl Session {
     /// Signs with each of our keys that has a say in it.
     pub(crate) fn sign_confirmed(&self, item: &mut Signable) -> Result<()> {
         for signer in self.signers()? {
-            if item.may_sign(&signer.public_key()).is_ok() {
+            let key = signer.public_key();
+            if item.may_sign(&key).is_ok() && !item.voted.contains(&key) {
                 item.sign(signer.as_ref())?;
             }
         }

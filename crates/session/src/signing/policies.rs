@@ -15,7 +15,13 @@ impl Signable {
     pub fn wanted_policies(&self) -> Vec<Hash> {
         match self.change() {
             Some((old, new)) => Policies::wanted_for(old, new),
-            None => Vec::from_iter(self.payload().and(self.epoch.config().policy)),
+            None => match self.payload().and(self.epoch.config().policy) {
+                Some(own) => {
+                    let live = self.hindsight.as_ref().and_then(|it| it.live.config().policy);
+                    [own].into_iter().chain(live).collect()
+                }
+                None => Vec::new(),
+            },
         }
     }
 

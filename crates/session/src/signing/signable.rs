@@ -59,6 +59,9 @@ pub struct Signable {
     /// For a withdrawal of a decision: a stopper may sign it, as well as the opener.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stop: bool,
+    /// For a vote on a decision: keys that have voted already, and are not to sign it here.
+    #[serde(skip)]
+    pub(crate) voted: Vec<PublicKey>,
     /// For a rejection of a decision: why. Each key signs that with its vote.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
@@ -106,6 +109,7 @@ impl Signable {
             epoch,
             signatures: Vec::new(),
             hindsight: None,
+            voted: Vec::new(),
             approve: false,
             approved_ms: None,
             whole: false,

@@ -43,15 +43,18 @@ pub async fn run(session: &Session, Args { committee, reference, relay }: Args) 
     let certificate = session.find(committee, reference.clone()).await?;
     let verdict = session.verdict(&certificate).await?;
     let (open, steps) = (&certificate.open.body, steps(&certificate, &verdict.live));
-    let (payment, standing) =
-        (session.payment(&certificate.epoch, open), standing(&certificate, &verdict));
+    let (payment, standing) = (
+        session.payment(&certificate.epoch, &verdict.live, open),
+        standing(&certificate, &verdict),
+    );
     let ask = async |url: &str| {
         let relay = RelayClient::new(url)?;
         let status = relay.status(committee, &reference).await?;
         crate::commands::payment::verify(session, &relay, &status).await.map(|()| status)
     };
     // What the service knows is printed even if the relay is away.
-    let asked = match &relay {
+    let is_vault = payment.is_some() || verdict.live.config().policy.is_some();
+    let asked = match relay.as_ref().filter(|_| is_vault) {
         Some(url) => ask(url).await.map(Some),
         None => Ok(None),
     };
@@ -130,9 +133,6 @@ fn standing(certificate: &Certificate, verdict: &Verdict) -> String {
             let deadline = describe::moment(certificate.open.body.terms.deadline_ms);
             format!("It is open until {deadline}, and waits for {}.", needs.join("; and for "))
         }
-        _ if certificate.stopper().is_some() => {
-            "It is stopped, and no decision can have its reference again.".into()
-        }
-        outcome => format!("It is {outcome}{}.", describe::caveat(outcome)),
+        outcome => quorate_client::words::standing(outcome, certificate.stopper(), None),
     }
 }

@@ -1,20 +1,18 @@
-//! Exit codes and messages that mislead.
+//! Exit codes and messages that send their user the right way.
 
 use crate::rig::{Rig, until};
 
 #[test]
-#[should_panic(expected = "open bug Z19: ")]
 fn a_payment_is_unknown_while_its_relay_is_down() {
     let mut rig = Rig::new(1, "");
     rig.start_relay("");
     let payment = rig.payment("w-1");
     rig.relay = None;
     let (code, said) = rig.desk.run(&payment);
-    assert!(code == 6, "open bug Z19: it exits with {code}: {said}");
+    assert!(code == 6, "it exits with {code}: {said}");
 }
 
 #[test]
-#[should_panic(expected = "open bug Z19: ")]
 fn a_revocation_succeeds_though_its_signer_had_approved_what_the_key_opened() {
     let desk = crate::desk::treasury(crate::desk::ONE_NODE);
     let id = desk.id("quorate decision open treasury loot -p carol");
@@ -22,7 +20,7 @@ fn a_revocation_succeeds_though_its_signer_had_approved_what_the_key_opened() {
     let revoke = "quorate key revoke carol.pub --freeze --reject-opened -k alice.key -k bob.key -y";
     let (code, said) = desk.run(revoke);
     desk.exits(0, "quorate committee show treasury", "FROZEN");
-    assert!(code == 0, "open bug Z19: it exits with {code}: {said}");
+    assert!(code == 0, "it exits with {code}: {said}");
 }
 
 #[test]
@@ -51,7 +49,6 @@ fn a_relay_finds_a_policy_whatever_the_case_of_its_files_name() {
 }
 
 #[test]
-#[should_panic(expected = "open bug Z19: ")]
 fn a_trace_asks_no_relay_about_a_committee_that_is_no_vault() {
     let mut rig = Rig::new(1, "");
     rig.start_relay("");
@@ -60,5 +57,13 @@ fn a_trace_asks_no_relay_about_a_committee_that_is_no_vault() {
     let trace = "quorate decision trace ops h-1";
     rig.desk.ok(trace);
     let (code, said) = rig.desk.run(&format!("QUORATE_RELAY={} {trace}", rig.relay_url()));
-    assert!(code == 0, "open bug Z19: it exits with {code}: {said}");
+    assert!(code == 0, "it exits with {code}: {said}");
+}
+
+#[test]
+fn a_wait_for_a_payment_ends_at_its_rejection() {
+    let mut rig = Rig::new(1, "");
+    rig.start_relay("");
+    rig.open("too-much", "201 ETH");
+    rig.desk.exits(6, &format!("{} --wait 1h", rig.payment("too-much")), "is rejected");
 }
