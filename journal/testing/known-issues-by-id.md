@@ -56,7 +56,7 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | Z5 | A vault pays one reference twice. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | Z4 | A reference that was paid gets a verified `never`, or is paid again. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | No |
 | Z38 | Two fleets approve the same reference after a restore. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | No |
-| Y111 | An executor or a library's feed goes on paying lost approvals for up to a minute, even after a freeze that was lost with them. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | No |
+| Y111 | An executor or a library's feed goes on paying lost approvals for up to a minute, even after a freeze that was lost with them. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | Z53 | A payer of 0.9.0 pays an approval by a key that left in a freeze. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | Z50 | `verify` calls an export complete although an approval is missing. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | Z51 | A request that was reported as refused takes effect later. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
@@ -74,11 +74,10 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | Z80 | In a large fleet, nodes with no replica use two thirds of the CPU, and sync about 13 times a second. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | Z81 | A calm fleet has many elections, and sheds some opens. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | Z75 | An idle node refuses most of a batch of opens, and says that it is overloaded. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
-| Z19 | `key revoke --freeze --reject-opened` exits with 10, although the key is stopped. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
-| Z19 | `quorate payment` exits with 1 while the relay is down, and `decision trace` exits with 6 for a committee that is no vault. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | Z61 | The console shows a change of policy as two hashes. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
-| Z61 | A link to the page fails with "Expected 40 bytes". | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
-| Z61 | The page does not say who can veto, its history shows no amounts, and a withdrawn token reads as an outage. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| Z61 | The page does not say who can veto, its history shows no amounts, and a withdrawn token reads as an outage. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
+| Z19 | An open shows no "Pays" line when it is signed from a file, and gets no warning if its tier refuses only this opener. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| Z19 | A policy's hash differs in Python, or the relay says that the Ethereum node "gave no number". | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
 | Z60 | A Python or TypeScript feed with a large `approvals_per_page` gives nothing through nginx. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | Z60 | A running client or signer leaves its balancer, and dials nodes that it cannot reach. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | Y113 | `signer --once` exits with 6 on a slow link, and leaves large decisions unsigned. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
@@ -88,6 +87,7 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | Z82 | After a zone's loss, some requests of the Rust client wait for 4 to 11 s. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Y105 | In a fleet that was migrated from 0.8.0, old certificates with times take seconds or stay `busy`, and leaders change. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Z84 | After a power cut, 3,000 nodes are ready only 17 s after the last has started. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Z72 | Across distant regions, a time lock ends up to about twenty seconds late, or 2% if it is long. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Z31 | A shard's log grows on every node, and the status says that a store lacks a pack. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | Z40 | Disks fill in spite of a shelf, and the status says that a decision has long been open. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | Z7 | A stop is late or is refused, while a thief shares your API token. | [It takes longer to stop a thief or a hostile member](../../docs/known-issues.md#it-takes-longer-to-stop-a-thief-or-a-hostile-member) | No |

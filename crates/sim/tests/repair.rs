@@ -657,7 +657,7 @@ fn a_leader_whose_base_is_past_repair_still_refills_a_follower() {
     store.trim(0, u64::MAX).unwrap();
     store.flush().unwrap();
     assert!(store.base(0).is_some());
-    aged.approved.clear();
+    let trimmed = std::mem::take(&mut aged.approved);
     aged.script.start(&[leader]);
     aged.script.world.sleep(10_000);
     (0..60).for_each(|_| aged.decide());
@@ -674,6 +674,23 @@ fn a_leader_whose_base_is_past_repair_still_refills_a_follower() {
     aged.script.world.sleep(30_000);
     assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (0, vec![]));
     aged.assert_all_reads();
+
+    // What was trimmed by hand is never denied, and the nodes that were left alone still give all of it.
+    for &id in &trimmed {
+        let reply = aged.script.insist(leader, aged.certificate(id));
+        assert!(
+            matches!(
+                reply,
+                Ok(Reply::Certificate(_)) | Err(Refusal::Interrupted | Refusal::PastRetention)
+            ),
+            "{id}: {reply:?}"
+        );
+    }
+    aged.script.cut_power(&[leader, wiped]);
+    for id in trimmed {
+        let reply = aged.script.insist(shard[1], aged.certificate(id));
+        assert!(matches!(reply, Ok(Reply::Certificate(_))), "{id}: {reply:?}");
+    }
 }
 
 /// The restarted two wait for markers, which only a majority with the refilling one can commit.

@@ -8,6 +8,6 @@
 
 **Tests.** `two_damaged_bases_and_a_lost_disk_cost_no_outcome`, `a_damaged_entry_that_the_peers_have_shelved_costs_no_other_record` and `a_damaged_base_that_no_peer_keeps_costs_no_entry`, each with a planted bug. The seeds from 3,000,000,000 on damage every base.
 
-Two older tests asserted the copy, and now assert that nothing is dropped or set aside. `a_leader_whose_base_is_past_repair_still_refills_a_follower` trims its leader by hand, and had relied on the copy to undo that. It now reads only what was decided after the trim, which a second model noted is narrower. That trim deletes approvals by hand, which no node does without a retention, and they then read `interrupted`. Nothing asserts that yet. That a damaged base keeps old approvals is asserted by the first test above.
+Two older tests asserted the copy, and now assert that nothing is dropped or set aside. `a_leader_whose_base_is_past_repair_still_refills_a_follower` trims its leader by hand, and had relied on the copy to undo that. That trim deletes approvals by hand, which no node does without a retention. A second model noted that the test had stopped reading those. It now asserts that the leader denies none of them, and that the untouched replicas give them all. That a damaged base keeps old approvals is asserted by the first test above.
 
 **Cost.** It needs level 9. Below that, such a node keeps everything and goes on awaiting repair. The archive files between a hollow base and the next checkpoint cannot be computed from the node's own log.

@@ -353,3 +353,30 @@ fn a_payer_meets_the_loss_of_a_generation_whose_number_is_drawn_again() {
     let result = step(&mut (0..400).find_map(start_again).unwrap());
     assert!(matches!(result, Err(Error::Gap { cause: GapCause::Loss, .. })), "{result:?}");
 }
+
+/// The payer has a page with three approvals in hand, and has paid one. The fleet then resumes a snapshot of its
+/// memory from before all three, and so keeps its generation.
+#[test]
+#[should_panic(expected = "open bug Y111: ")]
+fn a_payer_pays_nothing_that_a_resumed_fleet_has_lost() {
+    let (network, all) = (Network::new(0, true), [0, 1, 2]);
+    let step = |program: &mut Program| {
+        let polled = std::pin::pin!(program.step(0)).poll(&mut Context::from_waker(Waker::noop()));
+        let Poll::Ready(result) = polled else { panic!("a calm network answers at once") };
+        result
+    };
+    let memories = all.map(|id| network.story.borrow().script.world.snapshot(id));
+    let ids = [(); 3].map(|()| network.story.borrow_mut().decide(1, 2).open.body.id());
+    let mut program = Program::start(&network, None);
+    let first = (0..8).find_map(|_| step(&mut program).unwrap().filter(|it| !it.is_empty()));
+    assert_eq!(first.unwrap(), ids[..1]);
+
+    let mut story = network.story.borrow_mut();
+    let world = &mut story.script.world;
+    (0..).zip(&memories).for_each(|(id, it)| world.restore(id, it));
+    world.drop_frames();
+    world.sleep(10_000);
+    drop(story);
+    let paid = (0..8).map_while(|_| step(&mut program).ok()).flatten().flatten().count();
+    assert!(paid == 0, "open bug Y111: it pays {paid} lost approvals");
+}
