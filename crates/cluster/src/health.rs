@@ -5,6 +5,7 @@ mod forks;
 mod remedy;
 mod stopping;
 mod upgrade;
+mod witnesses;
 
 pub use forks::{Fork, Timeline};
 pub use remedy::Remedy;
@@ -17,6 +18,7 @@ use quorate_protocol::reply::{FleetView, NetworkView, NodeReport, ReplicaReport,
 use quorate_protocol::{Millis, NodeId, ShardId};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
+use witnesses::Witnesses;
 
 /// A judgement of the fleet, from its nodes' reports.
 #[derive(Debug, Serialize)]
@@ -60,8 +62,13 @@ pub struct Health {
     pub blank: Vec<NodeId>,
     /// With those that are written off they are half the roster, and so some shard cannot start.
     pub lacks_disks: bool,
-    /// Nodes whose witness has not caught up since they started.
+    /// Nodes whose witness has not caught up since they started, or has yet to be taken back after an excuse.
     pub catching_up: Vec<NodeId>,
+    /// Some roster that has a say lacks a majority of witnesses that count, without which nothing rotates.
+    pub few_witnesses: bool,
+    /// The silent nodes of such a roster, if most of it runs and every shard serves. Those that run may be unable to
+    /// catch up until these are started or written off.
+    pub awaited_witnesses: Vec<NodeId>,
     /// Nodes that are copying history, each with about how many old log entries it still lacks.
     pub entries_to_copy: BTreeMap<NodeId, u64>,
     /// Nodes with records that await repair.
@@ -103,15 +110,12 @@ pub struct Health {
     #[serde(skip)]
     roster: BTreeSet<NodeId>,
     #[serde(skip)]
-    older_rosters: Vec<BTreeSet<NodeId>>,
-    #[serde(skip)]
     orders_need_all: bool,
     /// A power cut could give a say back to a roster that is not among those.
     #[serde(skip)]
     may_relapse: bool,
-    /// Nodes of any roster that report a sure witness, and are not stopping.
     #[serde(skip)]
-    witnesses: BTreeSet<NodeId>,
+    witnesses: Witnesses,
     /// Nodes that some other has lately called in vain.
     #[serde(skip)]
     unreached: BTreeSet<NodeId>,
@@ -195,7 +199,8 @@ impl Health {
         // A removed node speaks only for the replicas that it still has to hold.
         let reports = Vec::from_iter(all_reports.iter().filter(|it| roster.contains(&it.node)));
         let are_most = |count: usize| is_majority(count, network.nodes.len());
-        let sure = reports.iter().filter(|report| report.witness_sure).count();
+        let witnesses = Witnesses::of(fleet);
+        let sure = reports.iter().filter(|report| witnesses.counts(report.node)).count();
         let nodes = Nodes {
             sweeps_need_all: are_most(reports.len()) && !are_most(sure),
             roster_version: network.roster_version,
@@ -237,7 +242,12 @@ impl Health {
             |it: &NodeReport| (it.node, it.replicas.iter().map(|it| it.entries_to_copy).sum());
         let written_off: Vec<_> = nodes.roster.intersection(&nodes.gone).copied().collect();
         let size = nodes.roster.len();
-        let awaited = BTreeSet::from_iter(shards.iter().flat_map(|it| it.waiting_for.clone()));
+        let serving = shards.iter().all(|shard| shard.state == ShardState::Serving);
+        let few_witnesses = witnesses.short_rosters(|_| true).next().is_some();
+        let awaited_witnesses =
+            if serving { witnesses.awaited(&nodes.up, &nodes.gone) } else { Vec::new() };
+        let awaited = shards.iter().flat_map(|it| &it.waiting_for).chain(&awaited_witnesses);
+        let awaited = BTreeSet::from_iter(awaited.copied());
         let would_strand = older_rosters.iter().any(|it| {
             let silent = &BTreeSet::from_iter(it.nodes.iter().copied()) - &nodes.up;
             !silent.is_disjoint(&awaited) && it.would_end(&nodes.gone, &silent)
@@ -251,8 +261,6 @@ impl Health {
         let silent = older_rosters.iter().map(|it| (it.len(), it - &nodes.up));
         let short = silent.filter(|(size, silent)| is_half_or_more(silent.len(), *size));
         let missing_witnesses = BTreeSet::from_iter(short.flat_map(|(_, silent)| silent));
-        let witnesses = all_reports.iter().filter(|it| it.witness_sure && !it.stopping);
-        let serving = shards.iter().all(|shard| shard.state == ShardState::Serving);
         let mut blank = reporting(|it| it.blank);
         let lost_disks = BTreeSet::from_iter(blank.iter().chain(&written_off)).len();
         let mut lacks_disks = !blank.is_empty() && !are_most(size - lost_disks);
@@ -294,7 +302,11 @@ impl Health {
             excused: fleet.excused.clone(),
             bare_majority: !written_off.is_empty() && is_half_or_more(written_off.len() + 1, size),
             written_off,
-            catching_up: reporting(|it| !it.witness_sure),
+            catching_up: (reports.iter().filter(|it| !witnesses::is_sure(fleet, it)))
+                .map(|it| it.node)
+                .collect(),
+            few_witnesses,
+            awaited_witnesses,
             entries_to_copy: reports
                 .iter()
                 .copied()
@@ -322,9 +334,8 @@ impl Health {
             forks,
             shards,
             roster: nodes.roster,
-            older_rosters,
             may_relapse,
-            witnesses: witnesses.map(|it| it.node).filter(|it| !nodes.gone.contains(it)).collect(),
+            witnesses,
             next_node: network.next_node,
         };
         let ailing = [
@@ -341,6 +352,7 @@ impl Health {
             &health.other_access,
         ];
         health.healthy = ailing.iter().all(|nodes| nodes.is_empty())
+            && !health.few_witnesses
             && !health.bare_majority
             && health.fatal_zones.is_empty()
             && health.shards.iter().all(ShardHealth::is_sound);
@@ -355,9 +367,10 @@ impl Health {
         self
     }
 
-    /// The other nodes for which some shard waits. One order can write them all off.
+    /// The other nodes for which some shard waits, or its rotations do. One order can write them all off.
     pub fn awaited(&self) -> BTreeSet<NodeId> {
-        let awaited = self.shards.iter().flat_map(|shard| &shard.waiting_for).copied();
+        let awaited = self.shards.iter().flat_map(|shard| &shard.waiting_for);
+        let awaited = awaited.chain(&self.awaited_witnesses).copied();
         awaited.filter(|node| *node < self.next_node && !self.mute.contains(node)).collect()
     }
 

@@ -6,14 +6,14 @@ use quorate_protocol::{NodeId, ShardId};
 use serde::Serialize;
 use std::collections::BTreeSet;
 
-/// The next step towards a fleet in which every shard serves, and no written-off node is left.
+/// The next step towards a fleet in which every shard serves and rotates, and no written-off node is left.
 #[derive(Debug, Clone, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case", tag = "step")]
 #[allow(missing_docs, reason = "each variant explains its field")]
 pub enum Remedy {
     /// No step is left. The fleet may still be short of nodes.
     Nothing,
-    /// Some shard does not serve yet, and needs nobody's help.
+    /// Some shard does not serve or rotate yet, and needs nobody's help.
     Wait,
     /// Two timelines have met.
     ChooseTimeline,
@@ -23,7 +23,7 @@ pub enum Remedy {
     MendNodes { nodes: Vec<NodeId> },
     /// These nodes are down, and no order can do without them.
     StartNodes { nodes: Vec<NodeId> },
-    /// Shards wait for these nodes, and one order can give them up.
+    /// Shards or their rotations wait for these nodes, and one order can give them up.
     WriteOff { nodes: Vec<NodeId> },
     /// These shards have lost most of their replicas.
     Rebuild { shards: Vec<ShardId> },
@@ -60,7 +60,7 @@ impl Health {
             Remedy::StartNodes { nodes: nodes.into_iter().collect() }
         } else if !lost.is_empty() {
             Remedy::Rebuild { shards: lost }
-        } else if !self.serving {
+        } else if !self.serving || self.few_witnesses {
             Remedy::Wait
         } else if self.written_off.is_empty() {
             Remedy::Nothing

@@ -1,7 +1,7 @@
 //! Whether some nodes may be stopped now, or even lose their disks.
 
 use super::{Health, ShardHealth, ShardState};
-use quorate_protocol::majority::{greatest_minority, is_majority};
+use quorate_protocol::majority::greatest_minority;
 use quorate_protocol::{NodeId, ShardId};
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -32,18 +32,15 @@ impl Health {
         // Such a node may reach the others only through one of those that are to stop.
         let unheard = self.shards.iter().flat_map(|it| &it.unheard).chain(&self.unreached);
         let unheard = BTreeSet::from_iter(unheard);
-        let stays = |node: &&NodeId| {
-            self.witnesses.contains(node) && !nodes.contains(node) && !unheard.contains(node)
+        let stays = |node: NodeId| {
+            !nodes.contains(&node) && !self.witnesses.is_stopping(node) && !unheard.contains(&node)
         };
-        let loses_majority = |roster: &BTreeSet<NodeId>| {
-            nodes.iter().any(|node| roster.contains(node))
-                && !is_majority(roster.iter().filter(stays).count(), roster.len())
-        };
-        let are_few = self.older_rosters.iter().chain([&self.roster]).any(loses_majority)
+        let is_touched = |roster: &BTreeSet<NodeId>| nodes.iter().any(|node| roster.contains(node));
+        let are_few = self.witnesses.short_rosters(stays).any(is_touched)
             || self.may_relapse && nodes.iter().any(|node| self.is_removed(*node));
         let is_refused = |node: &NodeId| self.bad_certificate.contains(node);
-        let shuts_out =
-            !nodes.iter().all(is_refused) && self.roster.iter().filter(stays).all(is_refused);
+        let mut left = self.roster.iter().filter(|it| self.witnesses.counts(**it) && stays(**it));
+        let shuts_out = !nodes.iter().all(is_refused) && left.all(is_refused);
         let fleet = are_few
             .then_some(Obstacle::FewWitnesses)
             .or(shuts_out.then_some(Obstacle::NoCertificate));

@@ -217,6 +217,41 @@ fn nodes_may_stop_while_every_majority_stays() {
     assert_eq!(restarted.obstacles_to_stopping(&[2, 3], false), []);
 }
 
+/// Z70. It was only cut off, and has yet to hear of its excuse.
+#[test]
+fn an_excused_node_is_no_witness_to_count_on_whatever_it_says() {
+    let health = health_after(|it| it.excused = vec![4]);
+    assert_eq!(health.obstacles_to_stopping(&[2, 3], false), [Obstacle::FewWitnesses]);
+    assert_eq!(health.obstacles_to_stopping(&[2, 4], false), []);
+    assert!(!health.healthy && health.check_ready(&[4]).is_err());
+}
+
+/// Z70. A node that restarts in a bare majority cannot catch up, although no shard needs it.
+#[test]
+fn a_step_is_left_while_every_shard_serves_and_too_few_witnesses_count() {
+    let remedy_after = |down: &[NodeId], change: fn(&mut FleetView)| {
+        let health = health_after(|it| {
+            let member = Member::voter(Name::fleet(), it.network.nodes[0].key);
+            let epoch = Epoch::first(Hash::ZERO, Name::fleet(), Config::new(vec![member], 1));
+            it.order_epoch = Some(epoch.unwrap().into());
+            change(it);
+            it.reports.retain(|report| !down.contains(&report.node));
+            it.down = down.into();
+        });
+        assert!(health.serving && !health.healthy);
+        health.remedy()
+    };
+    let write_off = Remedy::WriteOff { nodes: vec![2, 4] };
+    assert_eq!(remedy_after(&[2, 4], |it| it.reports[3].witness_sure = false), write_off);
+    assert_eq!(remedy_after(&[2, 4], |it| it.excused = vec![3]), write_off);
+    assert_eq!(remedy_after(&[2, 4], |_| ()), Remedy::Nothing);
+    let takes_no_order = |it: &mut FleetView| (it.excused, it.order_epoch) = (vec![3], None);
+    assert_eq!(remedy_after(&[2, 4], takes_no_order), Remedy::StartNodes { nodes: vec![2, 4] });
+    let restart =
+        |it: &mut FleetView| it.reports[2..].iter_mut().for_each(|it| it.witness_sure = false);
+    assert_eq!(remedy_after(&[], restart), Remedy::Wait);
+}
+
 /// Nodes 5 to 7 were removed, and a shard is still witnessed by them and by nodes 3 and 4.
 fn add_older_roster(fleet: &mut FleetView) {
     fleet.network.next_node = 8;

@@ -151,6 +151,14 @@ pub(super) fn describe(health: &Health) -> String {
     if health.serving && !is_majority(up, health.nodes) {
         text += "  half the roster is down; if that is nodes which were added and never started, start them or `quorate fleet remove` them\n";
     }
+    if health.serving && health.few_witnesses {
+        text +=
+            "  too few nodes count as witnesses, so rotations, freezes and revocations can WAIT";
+        text += &match &health.awaited_witnesses[..] {
+            [] => "\n".into(),
+            nodes => format!("; if that lasts, start {}\n", numbered("node", nodes)),
+        };
+    }
     if !health.damaged.is_empty() {
         text += "  if a repair never ends, start every node, and replace that disk if `quorate fleet can-stop --wipe` allows;\n";
         text += "    otherwise the node's log names the `quorate node --give-up-...` that ends the wait\n";

@@ -34,7 +34,8 @@ pub async fn run(session: &Session, Args { gone, wait, how }: Args) -> Result<()
     let (gone, mut taken, mut accepted) = (each_once(gone), Vec::new(), Vec::new());
     let (health, next) = loop {
         let (view, health, next) = next_step(session, &gone, &taken, wait).await?;
-        let Some((orders, warning)) = draft(session, &view, &next, &gone, &how).await? else {
+        let Some((orders, warning)) = draft(session, (&view, &health), &next, &gone, &how).await?
+        else {
             break (health, next);
         };
         let items = orders.into_items(session, how.life)?;
@@ -51,7 +52,10 @@ pub async fn run(session: &Session, Args { gone, wait, how }: Args) -> Result<()
     };
     let json = json!({"results": accepted, "next": next, "status": health});
     session.print(&json, || format!("{}{}\n", health::describe(&health), advice(&next)))?;
-    let summary = "the fleet has not recovered yet".into();
+    let summary = match health.serving && !health.few_witnesses {
+        true => "every shard serves, but a step is left".into(),
+        false => "the fleet has not recovered yet".into(),
+    };
     ensure!(next == Remedy::Nothing, Partly { code: exit::UNKNOWN, summary });
     Ok(())
 }
@@ -77,7 +81,12 @@ async fn next_step(
         let is_due = match &next {
             Remedy::Wait => false,
             Remedy::Nothing | Remedy::Rebuild { .. } | Remedy::Remove { .. } => true,
-            Remedy::WriteOff { nodes } if nodes.iter().all(|it| gone.contains(it)) => true,
+            // While every shard serves, the witnesses that run may yet catch up without it.
+            Remedy::WriteOff { nodes }
+                if !health.serving && nodes.iter().all(|it| gone.contains(it)) =>
+            {
+                true
+            }
             _ => due.1.elapsed() >= SETTLE,
         };
         if is_due || started.elapsed() >= wait {
@@ -93,7 +102,7 @@ async fn next_step(
 /// The orders for a step and the warning that goes with them, if it is a step that orders can take.
 async fn draft(
     session: &Session,
-    view: &FleetView,
+    (view, health): (&FleetView, &Health),
     step: &Remedy,
     gone: &BTreeSet<NodeId>,
     how: &How,
@@ -102,16 +111,18 @@ async fn draft(
     Ok(match step {
         Remedy::WriteOff { nodes } => {
             let (named, list) = (numbered("node", nodes), ranges(nodes));
+            let waiting = if health.serving { "Rotations" } else { "Shards" };
             let is_reviewed = !session.options.yes || how.offline.out.is_some();
             ensure!(
                 is_reviewed || nodes.iter().all(|it| gone.contains(it)),
                 usage(format!(
-                    "shards wait for {named}. Start what you can. A write-off is final, so --yes gives one \
-                     only if you say that the machines are off for good: add --gone {list}"
+                    "{} wait for {named}. Start what you can. A write-off is final, so --yes gives one \
+                     only if you say that the machines are off for good: add --gone {list}",
+                    waiting.to_lowercase()
                 ))
             );
             let warning = format!(
-                "Shards wait for {named}. A write-off is final, so sign it only if no such machine will run again.\n\
+                "{waiting} wait for {named}. A write-off is final, so sign it only if no such machine will run again.\n\
                  If you have new machines, this loses less: `quorate cluster revive --dir DIR {list}`\n{}",
                 write_off_warning(&view.network, nodes)
             );
