@@ -63,6 +63,10 @@ impl Gate {
     ) -> Option<String> {
         let (vault, terms) = (&self.vaults[vault], &certificate.open.body.terms);
         let promise = vault.promises.get(id);
+        // Either clock holds a payment back. But one that is fast must not end it for good.
+        let is_late = sight.now_ms >= terms.deadline_ms
+            && (self.context.clock.is_past(terms.deadline_ms)
+                || planted!("gate-gives-up-by-one-clock"));
         let why = if certificate.outcome == Outcome::Interrupted {
             "its decision was interrupted"
         } else if !sight.is_in_generation_of(terms) {
@@ -71,7 +75,7 @@ impl Gate {
             return Some(held.why);
         } else if last.is_none() {
             "its rule does not end with the gate"
-        } else if sight.now_ms >= terms.deadline_ms && !planted!("gate-ignores-the-shards-time") {
+        } else if is_late {
             "its deadline passed before the gate could pay it"
         } else if promise.is_none()
             && !planted!("gate-pays-without-its-promise")

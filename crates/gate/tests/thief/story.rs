@@ -745,6 +745,31 @@ impl Story {
     }
 }
 
+#[test]
+fn one_fast_clock_beside_a_dead_node_only_delays_a_payment() {
+    let mut it = Story::new(0);
+    let id = loop {
+        let id = it.open(0, BACKEND, 0, (100, ACME), None).unwrap();
+        if it.judge.decisions[&id].open.terms.deadline_ms > it.fleet.now() + 50_000 {
+            break id;
+        }
+    };
+    let vote = it.serve_wait(id, 1).unwrap();
+    it.cast(vote);
+    let approval = it.fetch(id).unwrap();
+    it.fleet.script.world.machine(1).clock_error_ms = 3_600_000;
+    it.fleet.script.cut_power(&[2]);
+    it.sleep(4000);
+    let verdicts = it.show(0, (vec![approval.clone()], Vec::new()), true);
+    let is_held = matches!(&verdicts[..], [Verdict::Held(why)] if why.contains("deadline"));
+    assert!(is_held, "{verdicts:?}");
+    it.fleet.script.world.machine(1).clock_error_ms = 0;
+    it.fleet.script.start(&[2]);
+    it.sleep(4000);
+    it.show(0, (vec![approval], Vec::new()), true);
+    assert!(it.judge.is_paid(id));
+}
+
 /// The spare key takes the seat.
 fn revoke(config: &mut Config, stolen: PublicKey) {
     for member in config.members.iter_mut().filter(|it| it.key == stolen) {
