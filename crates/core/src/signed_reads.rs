@@ -6,12 +6,15 @@
 
 use crate::fleet::readiness;
 use crate::host::{Host, Origin, Pending};
+use quorate_planted::planted;
 use quorate_protocol::attestation::{
     Attestation, AttestedCommittee, AttestedDecision, AttestedDecisions,
 };
 use quorate_protocol::listing::ListedPage;
 use quorate_protocol::reply::Items;
-use quorate_protocol::{Answer, Failure, NodeId, Reply, Request, Response, Unknown, Verified};
+use quorate_protocol::{
+    Answer, Failure, Millis, NodeId, Reply, Request, Response, Unknown, Verified,
+};
 use quorate_shard::Ticket;
 
 /// A client's request that waits for its reads.
@@ -34,6 +37,8 @@ enum Part {
     Committee(AttestedCommittee),
     Decision(AttestedDecision),
     Page(Box<Items>),
+    /// The time of the shard's log.
+    Logged(Millis),
     Failed(Failure),
 }
 
@@ -43,6 +48,7 @@ impl From<Answer> for Part {
             Ok(Reply::Committee(view)) => Self::Committee((&view).into()),
             Ok(Reply::Decision(view)) => Self::Decision((&*view).into()),
             Ok(Reply::Items(page)) => Self::Page(page),
+            Ok(Reply::Outcomes(page)) => Self::Logged(page.bookmark.time_ms),
             Ok(_) => Self::Failed(of_the_wrong_kind()),
             Err(why) => Self::Failed(why),
         }
@@ -100,7 +106,12 @@ impl Host {
         if waiting.unanswered > waiting.later.len() {
             return;
         }
-        if waiting.unanswered > 0 {
+        // A list cannot be signed without its time.
+        let is_hopeless = matches!(
+            (&*waiting.request, &waiting.parts[0]),
+            (Request::Listing { .. }, Some(Part::Failed(_)))
+        );
+        if waiting.unanswered > 0 && !is_hopeless {
             let first = (waiting.parts.len() - waiting.later.len()) as u32;
             let later = std::mem::take(&mut waiting.later);
             let parts = self.parts(place, first, later);
@@ -147,9 +158,16 @@ impl Host {
                     Attestation::new(fleet, *nonce, version, attested, decisions, sign);
                 Ok(Reply::Attestation(attestation.into()))
             }
-            (Request::Listing { scope, .. }, Part::Page(items)) => {
-                Ok(Reply::Listing(ListedPage::new(&self.network, **scope, *items, sign).into()))
-            }
+            (Request::Listing { scope, .. }, Part::Logged(logged_ms)) => match parts.pop() {
+                Some(Part::Page(items)) => {
+                    let is_ignored = planted!("list-is-dated-by-the-clocks");
+                    let logged_ms = if is_ignored { Millis::MAX } else { logged_ms };
+                    let page = ListedPage::new(&self.network, **scope, logged_ms, *items, sign);
+                    Ok(Reply::Listing(page.into()))
+                }
+                Some(Part::Failed(why)) => Err(why),
+                _ => Err(of_the_wrong_kind()),
+            },
             (_, Part::Failed(why)) => Err(why),
             _ => Err(of_the_wrong_kind()),
         }

@@ -33,7 +33,7 @@ pub struct Listing {
     pub scope: ListingScope,
     /// The last id that the page covers. If it is absent, the page reaches the end of the history.
     pub next: Option<Id>,
-    /// The shard's time of day when it read the page.
+    /// A time that the shard's log had reached when it read the page. Later decisions are dated no earlier.
     pub now_ms: Millis,
     /// When decisions may have opened that the history lacks.
     pub gaps: Vec<Gap>,
@@ -67,10 +67,12 @@ pub struct ListedPage {
 }
 
 impl ListedPage {
-    /// `items` is the history's page after `scope.after`, and `sign` is given the bytes to sign.
+    /// `items` is the history's page after `scope.after`, and `logged_ms` is a time that the shard's log had reached
+    /// before that was read. `sign` is given the bytes to sign.
     pub fn new(
         network: &Hash,
         scope: ListingScope,
+        logged_ms: Millis,
         items: Items,
         sign: impl FnOnce(&[u8]) -> Receipt,
     ) -> Self {
@@ -82,7 +84,8 @@ impl ListedPage {
             epoch: it.tally.epoch,
             outcome: it.tally.outcome,
         }));
-        let now_ms = items.dating.as_ref().map_or(0, |it| it.now_ms);
+        // The clocks count too, in case the log's time is ahead of them and is then set back.
+        let now_ms = items.dating.as_ref().map_or(0, |it| it.now_ms).min(logged_ms);
         let (next, gaps) = (items.next, items.gaps.clone());
         let receipt = sign(&message(network, &scope, next, now_ms, &gaps, &decisions));
         Self { items, listing: Listing { scope, next, now_ms, gaps, decisions, receipt } }

@@ -314,7 +314,7 @@ pub struct Certificate {
     pub withdrawal: Option<Endorsement>,
     /// A node's word that the service ran it, in this epoch and with this outcome.
     pub receipt: Receipt,
-    /// Only if times were asked for: when the shard logged each approval, each rejection and then the
+    /// Only if times were asked for: when the shard counted each approval, each rejection and then the
     /// withdrawal. The receipt covers them, and only then does it cover who voted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voted_ms: Vec<Millis>,

@@ -261,6 +261,7 @@ impl ShardState {
             clearance_position: self.clearance_position(slot),
             recall,
             cuts: self.saved.abandoned.cuts.clone(),
+            winners: self.winners.clone(),
             search,
             reveals: reveals.max(refusal).max(generation_position),
             generation_position,

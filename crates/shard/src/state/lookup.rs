@@ -14,6 +14,7 @@ use super::references::{Digest, Referenced, Spelling};
 use super::retention::{Archived, Recall};
 use super::returners::Vetting;
 use super::streams::Unfinished;
+use super::winners::{Candidates, Winners};
 use super::{Gated, LogIndex, ProposalState, Slot, Trimmed};
 use bytes::Bytes;
 use quorate_planted::planted;
@@ -25,9 +26,6 @@ use quorate_protocol::{
     Subject, Unknown,
 };
 use std::sync::Arc;
-
-/// An id does not say which epoch its proposal made, so only the newest links are searched for it.
-const WINNERS_SEARCHED: usize = 64;
 
 /// Takes a record with its key.
 pub type VisitRecord<'a> = dyn FnMut(Slot, Id, &[u8]) + 'a;
@@ -191,6 +189,7 @@ pub struct Lookup {
     pub(super) marks_holds: bool,
     pub(super) recall: Recall,
     pub(super) cuts: Cuts,
+    pub(super) winners: Winners,
     pub(super) search: Search,
     /// The ledger position that the answer reveals.
     pub(super) reveals: u64,
@@ -276,7 +275,7 @@ impl Lookup {
                 })
             }
             Search::Archived { id, otherwise, .. } => {
-                self.answer_proposal(request, id, otherwise, &mut links)
+                self.answer_proposal(request, id, otherwise, &mut links).transpose()?
             }
             Search::Chain { from, limit, times, at_the_gate, births_at_the_gate } => {
                 let link = |number| links.link_or_gated(number, at_the_gate);
@@ -344,27 +343,35 @@ impl Lookup {
         ignorance.map_or_else(|| otherwise.clone(), Failure::from)
     }
 
+    /// Gives nothing while the chain is still being searched.
     fn answer_proposal(
         &self,
         request: &Request,
         id: &Id,
         otherwise: &Failure,
         links: &mut ReadAhead<'_, impl ArchiveReader>,
-    ) -> Answer {
+    ) -> Result<Option<Reply>, Failure> {
         let archive = links.archive;
         if let Some(Item::Proposal(proposal)) = self.archived(id, archive)? {
-            return self.answer_ended(request, &proposal, links);
+            return self.answer_ended(request, &proposal, links).map(Some);
         }
         // The chain outlasts a retention and a rebuild, so a retried winner says "executed" for ever,
         // and whoever waited on one while its shard was lost does not hear that it was interrupted.
         let named = request.proposal().map(|it| it.body.next.number());
-        let named = named.filter(|it| *it <= self.live.number());
-        let searched = if self.recall.is_present(id) { 0 } else { WINNERS_SEARCHED };
-        for number in named.into_iter().chain((2..=self.live.number()).rev().take(searched)) {
+        let Candidates { numbers, is_complete } = if named.is_some() || self.recall.is_present(id) {
+            let named = named.filter(|it| *it <= self.live.number());
+            Candidates { numbers: Vec::from_iter(named), is_complete: true }
+        } else {
+            self.winners.search(&self.live, id, archive)?
+        };
+        for number in numbers {
             let Some(link) = archive.links(self.committee, number, number)?.pop() else { continue };
             if let Some(winner) = self.winner(&link, id, links)? {
-                return Ok(about_proposal(request, &winner)?.expect("it has ended"));
+                return Ok(Some(about_proposal(request, &winner)?.expect("it has ended")));
             }
+        }
+        if !is_complete {
+            return Ok(None);
         }
         Err(self.absence(Subject::Proposal, id, otherwise, archive))
     }

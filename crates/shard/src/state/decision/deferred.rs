@@ -26,6 +26,13 @@ use std::collections::BTreeMap;
 /// The weight with which a deferred approval is logged. No juror has it.
 pub(in crate::state) const DEFERRED: u16 = 0;
 
+impl VoteEffect {
+    /// Whether it is an approval that counts only at the deadline.
+    pub(in crate::state) fn is_deferred(&self) -> bool {
+        (self.weight, self.seat_vote.choice) == (DEFERRED, Choice::Approve)
+    }
+}
+
 /// The deferred approvals of each decision, packed as its [`Votes`] are.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(in crate::state) struct Deferred(BTreeMap<Serial, Vec<u8>>);

@@ -149,6 +149,7 @@ impl ShardState {
             clearance_position: 0,
             recall: self.recall(),
             cuts: self.saved.abandoned.cuts.clone(),
+            winners: self.winners.clone(),
             search: Search::Stream(Unfinished { cache: self.streams.cache.clone(), page }),
             reveals: reveals.max(generation_position),
             generation_position,

@@ -1,4 +1,4 @@
-//! Answers that are wrong, or that say less than was promised.
+//! What a node says of the past: the time of a signed list, the times of votes, and old winners.
 
 use crate::items::outcome_of;
 use crate::script::Script;
@@ -34,39 +34,44 @@ fn overlap_ms_of_an_early_list(clock_error_ms: i64) -> Millis {
 }
 
 #[test]
-#[should_panic(expected = "open bug Z50: ")]
 fn a_signed_list_covers_no_time_at_which_a_decision_can_still_open() {
     assert_eq!(overlap_ms_of_an_early_list(0), 0);
     let ms = overlap_ms_of_an_early_list(3_600_000);
-    assert!(ms == 0, "open bug Z50: the list lacks a decision from {ms} ms before its time");
-}
-
-fn retried_winner_after_a_loss(later_epochs: usize) -> Result<Outcome, Refusal> {
-    let mut script = Script::new(Scenario::calm(7, 3, 1));
-    let replicas = script.replicas(0);
-    let votes = Vec::from_iter((0..=later_epochs).map(|_| {
-        let vote = script.propose(0, |_| ()).vote(Choice::Approve);
-        script.execute(0, vote.clone());
-        script.world.sleep(1000);
-        vote
-    }));
-    script.wipe_disks(&replicas);
-    script.start(&replicas);
-    script.world.sleep(10_000);
-    script.insist(0, votes[0].clone()).map(outcome_of)
+    assert!(ms == 0, "the list lacks a decision from {ms} ms before its time");
 }
 
 #[test]
-#[should_panic(expected = "open bug Z55: ")]
+fn a_list_of_an_idle_shard_is_of_the_present() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    script.world.sleep(60_000);
+    let asked_ms = script.world.time_of_day();
+    assert!(listing(&mut script, 0).now_ms + 2000 >= asked_ms);
+}
+
+fn rotate(script: &mut Script) -> Request {
+    let vote = script.propose(0, |_| ()).vote(Choice::Approve);
+    script.execute(0, vote.clone());
+    script.world.sleep(1000);
+    vote
+}
+
+#[test]
 fn a_retried_winner_says_executed_however_many_epochs_have_followed() {
-    assert_eq!(retried_winner_after_a_loss(63), Ok(Outcome::Executed));
-    let said = retried_winner_after_a_loss(64);
-    assert!(said == Ok(Outcome::Executed), "open bug Z55: it says {said:?}");
+    let mut script = Script::new(Scenario::calm(7, 3, 1));
+    let replicas = script.replicas(0);
+    let loser = script.propose(0, |_| ()).vote(Choice::Approve);
+    let votes = Vec::from_iter((0..140).map(|_| rotate(&mut script)));
+    script.wipe_disks(&replicas);
+    script.start(&replicas);
+    script.world.sleep(10_000);
+    for vote in votes {
+        assert_eq!(script.insist(0, vote).map(outcome_of), Ok(Outcome::Executed));
+    }
+    assert_eq!(script.insist(0, loser).map(outcome_of), Err(Refusal::Interrupted));
 }
 
 /// The approval of a revoked key is kept until the deadline, and the decision is open until then.
 #[test]
-#[should_panic(expected = "open bug Z55: ")]
 fn a_decision_is_dated_when_its_deferred_vote_counted() {
     let mut script = Script::new(Scenario::calm(3, 3, 1));
     let [(ann, a), (bob, b), (eve, e)] = [1, 2, 3].map(operator);
@@ -100,8 +105,5 @@ fn a_decision_is_dated_when_its_deferred_vote_counted() {
     };
     assert_eq!(certificate.outcome, Outcome::Approved);
     let early_ms = open_at.saturating_sub(*certificate.voted_ms.iter().max().unwrap());
-    assert!(
-        early_ms == 0,
-        "open bug Z55: it still read open {early_ms} ms after its last vote's time"
-    );
+    assert!(early_ms == 0, "it still read open {early_ms} ms after its last vote's time");
 }
