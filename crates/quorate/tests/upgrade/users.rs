@@ -40,7 +40,11 @@ fn its_export_gives_the_same_spreadsheet_and_its_plan_the_same_geneses() {
 
 fn check_export_and_plan(desk: Desk) {
     desk.ok("quorate verify -c cluster.toml audit.jsonl --allow-unlisted --csv again.csv");
-    assert_eq!(desk.read("again.csv"), desk.read("audit.csv"));
+    // Release 0.10.0 exported a payment's transaction whether or not that was ever mined.
+    let mined = regex::Regex::new("nonce [0-9]+ of 0x[0-9a-fA-F]{40}").unwrap();
+    let expected =
+        mined.replace_all(&desk.read("audit.csv"), "$0, NOT KNOWN TO BE FINAL").into_owned();
+    assert_eq!(desk.read("again.csv"), expected);
     desk.ok("QUORATE_HOME=new quorate committee pin plan.json -c cluster.toml --yes");
     for home in ["home", "new"] {
         let verify = format!("QUORATE_HOME={home} quorate verify -c cluster.toml chain.json");
