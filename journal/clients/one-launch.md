@@ -39,3 +39,7 @@ A launch has two more pipes and a few more calls of `close_range`, and the state
 ## What is left
 
 A pause between the last look at the clock and the exec, or a payer whose own file loads slowly, still starts late. To the executor, that is a payer that has started and is slow.
+
+The daemon resumes only the keeper. If an outsider stops the stand-in before that has closed its files, the launch waits until he resumes it. To signal the keeper's whole group could undo a stop that a quick payer has just sent.
+
+A tester compared 28 launches with 0.10.0's, in variables, signals, path and exit codes, and made 2,519 payments under 51,009 pauses of the group. The one difference was that the payers' lock had moved from descriptor 20 to 10, which a script's `exec 10>` would close. It is now 40.

@@ -67,7 +67,7 @@ pub(crate) unsafe fn step_in(
 pub(crate) unsafe fn bequeath(file: c_int) -> io::Result<()> {
     // SAFETY: these take no pointer.
     unsafe {
-        checked(libc::fcntl(file, libc::F_DUPFD, 10))?;
+        checked(libc::fcntl(file, libc::F_DUPFD, 40))?;
         // The exec would close it, and that can wait for its volume.
         libc::close(file);
     }
