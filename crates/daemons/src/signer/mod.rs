@@ -59,8 +59,10 @@ const MAX_IN_HAND: usize = 100_000;
 const MOST_DIRECT: usize = 4096;
 /// Of those, from one committee, if the policy answers so many promptly.
 const DIRECT_PER_COMMITTEE: usize = 256;
-/// A single run fetches so many decisions at once, and one more of each shard, until it has seen what its link carries.
+/// A single run fetches so many decisions at once, until it has seen what its link carries.
 const FIRST_FETCHES: usize = 7;
+/// And so many more, of which a shard has at most one. A silent shard can fill the other places.
+const SPARE_FETCHES: usize = 4;
 /// A decision that must wait for its committee's turn keeps no larger payload, but reads it again.
 const KEPT_PAYLOAD_BYTES: usize = 2048;
 /// How long after its deadline a queued decision is read, to see whether it has expired.
@@ -139,9 +141,11 @@ pub struct Daemon<'a, P> {
     options: Options,
     /// Decisions being fetched, judged or voted on.
     active: Rc<Turns>,
-    /// Of those, the ones being fetched, in a run that tries each only once. Each shard has one
-    /// place of its own beside the shared ones, which a silent shard can fill.
-    fetches: OnceCell<(Places, Vec<Rc<Turns>>)>,
+    /// Of those, the ones being fetched, in a run that tries each only once.
+    fetches: OnceCell<Places>,
+    spare_fetches: Rc<Turns>,
+    /// Each shard's turn at one of those.
+    spare_turns: OnceCell<Vec<Rc<Turns>>>,
     /// Of those, the ones with the policy or the key.
     jobs: Rc<Turns>,
     direct: Rc<Turns>,
@@ -180,6 +184,8 @@ impl<'a, P: Policy> Daemon<'a, P> {
             last_answer: Instant::now().into(),
             active: Turns::new(IN_FLIGHT.max(options.jobs.into())),
             fetches: OnceCell::new(),
+            spare_fetches: Turns::new(SPARE_FETCHES),
+            spare_turns: OnceCell::new(),
             jobs: Turns::new(options.jobs.into()),
             options,
             direct: Turns::new(MOST_DIRECT),
@@ -206,9 +212,10 @@ impl<'a, P: Policy> Daemon<'a, P> {
     pub async fn run_once(&self) -> Result<Vec<Result<Verdict>>> {
         let client = self.session.client()?;
         let inbox = client.inbox(self.signer.public_key()).await?;
-        let own = Vec::from_iter(client.network().await?.shards.iter().map(|_| Turns::new(1)));
-        let shared = Places::new(FIRST_FETCHES, IN_FLIGHT.max(self.options.jobs.into()));
-        self.fetches.get_or_init(|| (shared, own));
+        let shards = client.network().await?.shards;
+        self.spare_turns.get_or_init(|| shards.iter().map(|_| Turns::new(1)).collect());
+        self.fetches
+            .get_or_init(|| Places::new(FIRST_FETCHES, IN_FLIGHT.max(self.options.jobs.into())));
         let found = inbox.decisions.iter().filter(|view| self.covers(view.committee));
         let judge = async |view| self.judge_and_log(&Found::listed(view)).await;
         let results = future::join_all(found.map(judge)).await;
@@ -498,12 +505,17 @@ impl<'a, P: Policy> Daemon<'a, P> {
     /// Each fetch earns a place for a few seconds, so no more are sent than a slow link carries in that time.
     async fn fetch(&self, found: &Found) -> Result<VerifiedCertificate> {
         let fetch = self.session.decision(found.committee, found.id);
-        let Some((places, own)) = self.fetches.get() else { return fetch.await };
-        let own = &own[found.committee.shard(own.len() as ShardId) as usize];
+        let Some((places, turns)) = self.fetches.get().zip(self.spare_turns.get()) else {
+            return fetch.await;
+        };
+        let turn = &turns[found.committee.shard(turns.len() as ShardId) as usize];
+        let spare = async {
+            (turn.take(found.urgency).await, self.spare_fetches.take(found.urgency).await)
+        };
         let _place = tokio::select! {
             biased;
-            place = own.take(found.urgency) => place,
-            place = places.take(found.urgency) => place,
+            place = places.take(found.urgency) => (place, None),
+            (turn, place) = spare => (place, Some(turn)),
         };
         let began = Instant::now();
         let fetched = fetch.await;

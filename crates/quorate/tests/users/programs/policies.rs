@@ -100,6 +100,26 @@ fn a_single_run_fetches_only_a_few_decisions_until_its_link_has_carried_some() {
 }
 
 #[test]
+fn nor_does_it_fetch_many_more_if_they_lie_in_many_shards() {
+    static ASKED: Mutex<BTreeSet<Id>> = Mutex::new(BTreeSet::new());
+    let desk = Desk::with_cluster("--nodes 1 --shards 32", &["bob"]);
+    let one =
+        "quorate committee found c@ bob.pub --threshold 1 -y && quorate decision open c@ rent -y";
+    desk.ok(&format!("seq 30 | xargs -I @ sh -c '{one}'"));
+    let passes = |it: &Request| {
+        let Request::Certificate { id, .. } = it else { return true };
+        ASKED.lock().unwrap().insert(*id);
+        false
+    };
+    let _relay = serve_relay(&desk, "relay.toml", passes, |_| ());
+    let signer = "quorate signer --once --timeout 1h -c relay.toml -- echo abstain";
+    let _held = Running::start(&desk, signer);
+    until("it fetches", || ASKED.lock().unwrap().len() >= 11);
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(ASKED.lock().unwrap().len(), 11);
+}
+
+#[test]
 fn a_silent_shard_keeps_a_single_run_from_no_other_shards_decisions() {
     let desk = treasury(ONE_NODE);
     let shard_of = |name: &str| name.parse::<quorate_protocol::Name>().unwrap().shard(2);
