@@ -42,6 +42,33 @@ impl Ethereum {
     pub async fn judge<'a>(&self, payment: &'a Payment, age: Duration) -> Result<Finding<'a>> {
         let landing = payment.newest().voucher.transaction;
         let landing = landing.context("the gate's payment names no transaction")?;
+        if let Some(finding) = self.by_receipts(payment, landing.from, age).await? {
+            return Ok(finding);
+        }
+        let why = if self.chain().await? != landing.chain {
+            Some(format!("it was signed for chain {}, and this relay has another", landing.chain))
+        } else if self.nonce(landing.from, None).await? > landing.nonce {
+            // It may have been mined since its receipts were asked for.
+            if let Some(finding) = self.by_receipts(payment, landing.from, age).await? {
+                return Ok(finding);
+            }
+            let lack = "the Ethereum node has no receipt for any transaction that the gate signed";
+            Some(format!("its nonce {} is used, and {lack}", landing.nonce))
+        } else {
+            None
+        };
+        let why = why.filter(|_| !planted!("relay-calls-a-used-nonce-signed"));
+        let state = if why.is_some() { State::Unknown } else { State::Signed };
+        Ok(Finding { state, why, mined: None })
+    }
+
+    /// Nothing unless the chain has one of the payment's transactions.
+    async fn by_receipts<'a>(
+        &self,
+        payment: &'a Payment,
+        from: Address,
+        age: Duration,
+    ) -> Result<Option<Finding<'a>>> {
         for transaction in payment.transactions.iter().rev() {
             let receipt = self.call("eth_getTransactionReceipt", json!([transaction.hash])).await?;
             if receipt["blockNumber"].is_null() {
@@ -53,23 +80,13 @@ impl Ethereum {
             let is_on_chain = self.at_height(number).await?.is_some_and(|it| it.block == block);
             if is_on_chain || planted!("relay-takes-an-orphaned-receipt") {
                 let (state, why) = match self.is_final(block, age).await? {
-                    true => outcome(&receipt, landing.from, payment.cost.movement)?,
+                    true => outcome(&receipt, from, payment.cost.movement)?,
                     false => (State::Mined, None),
                 };
-                return Ok(Finding { state, why, mined: Some((transaction, block)) });
+                return Ok(Some(Finding { state, why, mined: Some((transaction, block)) }));
             }
         }
-        let why = if self.chain().await? != landing.chain {
-            Some(format!("it was signed for chain {}, and this relay has another", landing.chain))
-        } else if self.nonce(landing.from, None).await? > landing.nonce {
-            let lack = "the Ethereum node has no receipt for any transaction that the gate signed";
-            Some(format!("its nonce {} is used, and {lack}", landing.nonce))
-        } else {
-            None
-        };
-        let why = why.filter(|_| !planted!("relay-calls-a-used-nonce-signed"));
-        let state = if why.is_some() { State::Unknown } else { State::Signed };
-        Ok(Finding { state, why, mined: None })
+        Ok(None)
     }
 
     /// The block that makes others final, and the greatest height that it makes so.

@@ -3,16 +3,16 @@
 
 use crate::deciding::Decider;
 use crate::gate::ask;
-use crate::relay::{Event, Pace, Relay};
+use crate::relay::{Event, POISON, Pace, Relay};
 use crate::sending::{Books, Sender};
 use crate::stops::Search;
 use crate::teaching::Courier;
 use anyhow::{Context, Result};
 use quorate_gate_api::{Account, Bid, Payment, Request, TransactionHash, Verdict};
 use quorate_policy::Address;
-use quorate_protocol::Reference;
-use std::sync::Arc;
+use quorate_protocol::{Id, Reference};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -22,11 +22,17 @@ pub(crate) const BUSY: Duration = Duration::from_millis(500);
 /// Between those of one that has none. This is how soon a very deep reorganisation is noticed.
 pub(crate) const IDLE: Duration = Duration::from_secs(30);
 
+/// Stands for the id of a chain whose node has never answered.
+pub(crate) const NO_CHAIN: u64 = 0;
+
 /// What one vault's tasks share.
 pub(crate) struct Lane {
     pub relay: Arc<Relay>,
     pub account: Account,
+    /// It is [`NO_CHAIN`] until the Ethereum node has answered, and the lane is then replaced.
     pub chain: u64,
+    /// The decisions that the inbox has told of since the last round of showing began.
+    pub noticed: Mutex<Vec<Id>>,
     /// Wakes the task that shows decisions.
     pub decisions: Notify,
     /// Wakes the task that sends payments.
@@ -38,9 +44,9 @@ pub(crate) struct Lane {
 
 impl Lane {
     pub fn new(relay: Arc<Relay>, account: Account, chain: u64) -> Self {
-        let ((decisions, payments, epochs), courier) =
+        let ((noticed, decisions, payments, epochs), courier) =
             (Default::default(), Courier::new(relay.clone(), account.vault));
-        Self { relay, account, chain, decisions, payments, epochs, courier }
+        Self { relay, account, chain, noticed, decisions, payments, epochs, courier }
     }
 
     /// The gate outlasts a rollback of the fleet only with what it had learned before, so it learns while idle too.
@@ -64,7 +70,18 @@ impl Lane {
         let (vault, mut decider, mut trouble) =
             (self.account.vault, Decider::new(self.clone()), None);
         loop {
+            let mut unseen = std::mem::take(&mut *self.noticed.lock().expect(POISON));
+            unseen.retain(|id| !decider.tracked.contains_key(id));
             let pace = decider.round().await.context(vault);
+            unseen.retain(|id| !decider.tracked.contains_key(id));
+            // A decision that has opened and ended between two good rounds is found only by the search.
+            let has_recovered = pace.is_ok() && trouble.is_some();
+            if has_recovered {
+                self.post_lessons(false);
+            }
+            if has_recovered || pace.is_ok() && !unseen.is_empty() {
+                self.epochs.notify_one();
+            }
             let cure = format!("{vault} is served again");
             self.relay.tell_change(&mut trouble, pace.as_ref().err(), &cure);
             self.post_decisions(&mut decider, pace.is_err());

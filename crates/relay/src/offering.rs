@@ -2,6 +2,7 @@
 //! nothing can recall it.
 
 use crate::ethereum::{Block, Ethereum, Market, RECENT};
+use crate::lane::NO_CHAIN;
 use crate::sending::Books;
 use anyhow::{Result, ensure};
 use quorate_gate_api::{Cost, Offer, Owed};
@@ -22,6 +23,10 @@ struct Purse {
 
 /// Earlier approvals get the funds first. The gate must sign no other offer until these are used or dropped.
 pub async fn offers(ethereum: &Ethereum, books: &impl Books, approvals: Vec<Owed>) -> Offers {
+    if books.chain() == NO_CHAIN {
+        let why = "the Ethereum node has not answered yet";
+        return approvals.iter().map(|it| (it.id, Err(why.into()))).collect();
+    }
     let assets = approvals.iter().map(|it| it.cost.movement.token).chain([None]).collect();
     let mut purse = Purse::read(ethereum, books, &assets).await.map_err(|why| format!("{why:#}"));
     let offer = |Owed { id, cost, .. }| {

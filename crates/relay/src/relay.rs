@@ -2,10 +2,10 @@
 
 use crate::ethereum::Ethereum;
 use crate::gate::ask;
-use crate::lane::{BUSY, Lane};
+use crate::lane::{BUSY, Lane, NO_CHAIN};
 use crate::monitor::{Board, Counts};
 use crate::{GateSocket, status};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use quorate_client::Client;
 use quorate_crypto::Hash;
 use quorate_daemons::monitor;
@@ -20,7 +20,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// Between the checks that the gate and the Ethereum node are there, and that the gate has the same vaults.
 const PULSE: Duration = Duration::from_secs(2);
@@ -116,15 +116,23 @@ impl Relay {
     /// Runs for ever, through any outage. It fails only if the gate is of another network.
     pub async fn run(self: Arc<Self>) -> Result<()> {
         let (mut serving, mut tasks, mut trouble) = (None, JoinSet::new(), None);
+        let (mut asking, mut chain) = (JoinSet::new(), NO_CHAIN);
+        let mut answer = Err(anyhow!("the Ethereum node has not answered yet"));
         loop {
-            let found = self.survey().await;
-            self.counts.is_connected.store(found.is_ok(), Relaxed);
-            self.tell_change(
-                &mut trouble,
-                found.as_ref().err(),
-                "the gate and the Ethereum node answer",
-            );
-            if let Some((overview, chain)) = found.ok().filter(|it| serving.as_ref() != Some(it)) {
+            // Votes, epochs and stops need no chain, so a late answer is left for a later pulse.
+            if asking.is_empty() {
+                let relay = self.clone();
+                asking.spawn(async move { relay.ethereum.chain().await });
+            }
+            if let Ok(Some(new)) = timeout(PULSE, asking.join_next()).await {
+                answer = new?.map(|id| chain = id);
+            }
+            let overview = self.overview().await;
+            let failure = overview.as_ref().err().or(answer.as_ref().err());
+            self.counts.is_connected.store(failure.is_none(), Relaxed);
+            self.tell_change(&mut trouble, failure, "the gate and the Ethereum node answer");
+            let found = overview.ok().map(|it| (it, chain));
+            if let Some((overview, chain)) = found.filter(|it| serving.as_ref() != Some(it)) {
                 ensure!(
                     overview.network == self.client.trust().network,
                     "the gate trusts another network than this cluster file's"
@@ -133,10 +141,12 @@ impl Relay {
                 self.boards.lock().expect(POISON).clear();
                 self.counts.chain.store(chain, Relaxed);
                 self.start(&overview, chain, &mut tasks);
-                self.host.note(&format!(
-                    "vaults to relay for on chain {chain}: {}",
-                    overview.accounts.len()
-                ));
+                let place = match chain {
+                    NO_CHAIN => "with no chain so far".into(),
+                    _ => format!("on chain {chain}"),
+                };
+                self.host
+                    .note(&format!("vaults to relay for {place}: {}", overview.accounts.len()));
                 serving = Some((overview, chain));
             }
             tasks.try_join_next().transpose().context("a task of the relay has failed")?;
@@ -144,8 +154,8 @@ impl Relay {
         }
     }
 
-    async fn survey(&self) -> Result<(Overview, u64)> {
-        Ok((ask!(self.gate, Request::Overview, Overview), self.ethereum.chain().await?))
+    async fn overview(&self) -> Result<Overview> {
+        Ok(ask!(self.gate, Request::Overview, Overview))
     }
 
     fn start(self: &Arc<Self>, overview: &Overview, chain: u64, tasks: &mut JoinSet<()>) {
@@ -156,7 +166,9 @@ impl Relay {
             tasks.spawn(lane.clone().decide());
             lane.post_lessons(false);
             tasks.spawn(lane.clone().teach());
-            tasks.spawn(lane.send());
+            if chain != NO_CHAIN {
+                tasks.spawn(lane.send());
+            }
         }
         let (relay, mut inbox) = (self.clone(), self.client.follow_inbox(&overview.keys));
         tasks.spawn(async move {
@@ -175,7 +187,13 @@ impl Relay {
                 };
                 for notice in notices {
                     let vault = match notice {
-                        Notice::Decision(it) => it.open.body.committee,
+                        Notice::Decision(it) => {
+                            let open = &it.open.body;
+                            if let Some(lane) = lanes.get(&open.committee) {
+                                lane.noticed.lock().expect(POISON).push(open.id());
+                            }
+                            open.committee
+                        }
                         Notice::Epoch(it) => {
                             lanes.get(&it.committee()).inspect(|it| it.epochs.notify_one());
                             it.committee()

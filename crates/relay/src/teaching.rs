@@ -2,15 +2,15 @@
 
 use crate::deciding::Shown;
 use crate::gate::ask;
-use crate::relay::Relay;
+use crate::relay::{POISON, Relay};
 use anyhow::{Context, Result, ensure};
 use quorate_crypto::Hash;
-use quorate_gate_api::{Act, Bid, Request, Standing, Verdict};
+use quorate_gate_api::{Act, Bid, Birth, Request, Standing, Verdict};
 use quorate_protocol::attestation::Attestation;
 use quorate_protocol::{EpochNumber, Id, MAX_PAGE, Name, Nonce, Reference};
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// A read that takes longer is of no use to the gate.
@@ -22,13 +22,14 @@ pub(crate) struct Courier {
     vault: Name,
     /// Whether the last attestation did not count, so that another node should give the next.
     wants_another_node: AtomicBool,
-    /// The last version of the roster whose history was fetched for the gate.
-    roster_version: AtomicU64,
+    /// The last version of the roster whose history was fetched, the record that was given it, and the version
+    /// that the gate knew afterwards. It says nothing of another record, or of one that has gone back.
+    roster_lesson: Mutex<Option<(u64, Birth, u64)>>,
 }
 
 impl Courier {
     pub fn new(relay: Arc<Relay>, vault: Name) -> Self {
-        Self { relay, vault, wants_another_node: false.into(), roster_version: 0.into() }
+        Self { relay, vault, wants_another_node: false.into(), roster_lesson: None.into() }
     }
 
     pub async fn standing(&self) -> Result<Standing> {
@@ -100,7 +101,8 @@ impl Courier {
 
     fn lacks_roster(&self, attestation: &Attestation, standing: &Standing) -> bool {
         let version = attestation.roster_version;
-        version > standing.roster_version && version != self.roster_version.load(Relaxed)
+        let lesson = Some((version, standing.birth, standing.roster_version));
+        version > standing.roster_version && lesson != *self.roster_lesson.lock().expect(POISON)
     }
 
     fn has_news(&self, attestation: &Attestation, standing: &Standing) -> bool {
@@ -113,7 +115,9 @@ impl Courier {
         if self.lacks_roster(attestation, standing) {
             let (history, _) = client.roster().await?;
             gate.call(&Request::Roster(Arc::unwrap_or_clone(history).into())).await?;
-            self.roster_version.store(attestation.roster_version, Relaxed);
+            let learned = self.standing().await?.roster_version;
+            *self.roster_lesson.lock().expect(POISON) =
+                Some((attestation.roster_version, standing.birth, learned));
         }
         let mut known = standing.epoch;
         while known < live_epoch(attestation) {

@@ -10,6 +10,7 @@ mod identity;
 mod losses;
 mod manual;
 mod open_bugs;
+mod outages;
 #[path = "../cluster/prometheus.rs"]
 mod prometheus;
 mod rig;

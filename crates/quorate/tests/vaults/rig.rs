@@ -242,6 +242,10 @@ impl Rig {
         self.desk.ok(&format!("kill -STOP {}", self.anvil.0.id()));
     }
 
+    pub fn wake_chain(&self) {
+        self.desk.ok(&format!("kill -CONT {}", self.anvil.0.id()));
+    }
+
     pub fn rpc(&self, method: &str, params: Value) -> Value {
         self.runtime.block_on(self.ethereum.call(method, params)).unwrap()
     }
