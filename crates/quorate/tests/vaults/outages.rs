@@ -92,6 +92,7 @@ fn a_relay_that_starts_without_ethereum_carries_votes_epochs_and_stops() {
     rig.hang_chain();
     rig.start_relay("--confirmations 1");
     rig.await_line("relay", "w-1 approve");
+    rig.await_line("relay", "with no chain so far");
     rig.await_line("relay", "stopped never");
     rig.desk.json("quorate rotation propose v0 --rule 'notes=1 of ann' --policies . --approve");
     until("the second epoch", || (standing(&rig).epoch == 2).then_some(()).ok_or(String::new()));

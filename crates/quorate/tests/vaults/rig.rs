@@ -239,7 +239,13 @@ impl Rig {
 
     /// The Ethereum node goes on taking connections, and answers none.
     pub fn hang_chain(&self) {
-        self.desk.ok(&format!("kill -STOP {}", self.anvil.0.id()));
+        let pid = self.anvil.0.id();
+        self.desk.ok(&format!("kill -STOP {pid}"));
+        // Its other threads go on answering until one of them has taken the signal.
+        until("the stop of every thread", || {
+            let (_, states) = self.desk.run(&format!("grep -h State: /proc/{pid}/task/*/status"));
+            states.lines().all(|it| it.contains("stopped")).then_some(()).ok_or(states)
+        });
     }
 
     pub fn wake_chain(&self) {
