@@ -2,7 +2,7 @@
 
 use crate::Objects;
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,6 +13,7 @@ use std::time::Duration;
 #[derive(Default)]
 pub struct InMemory {
     objects: Mutex<BTreeMap<String, Bytes>>,
+    unreadable: Mutex<BTreeSet<String>>,
     /// Every call fails.
     pub is_down: AtomicBool,
     /// A put succeeds, and keeps nothing.
@@ -23,6 +24,11 @@ impl InMemory {
     /// What it holds, to be looked at or tampered with.
     pub fn objects(&self) -> MutexGuard<'_, BTreeMap<String, Bytes>> {
         self.objects.lock().expect("no holder of this lock panics")
+    }
+
+    /// The objects that it fails to read until they are put again.
+    pub fn unreadable(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.unreadable.lock().expect("no holder of this lock panics")
     }
 
     /// Drops every pack, and keeps the label.
@@ -42,12 +48,19 @@ impl InMemory {
 impl Objects for InMemory {
     fn put(&self, name: &str, object: Bytes, _: Duration) -> io::Result<()> {
         let mut objects = self.reach()?;
-        objects.extend((!self.drops_puts.load(Relaxed)).then(|| (name.into(), object)));
+        if !self.drops_puts.load(Relaxed) {
+            self.unreadable().remove(name);
+            objects.insert(name.into(), object);
+        }
         Ok(())
     }
 
     fn get(&self, name: &str, range: Range<u64>, _: Duration) -> io::Result<Option<Bytes>> {
-        Ok(self.reach()?.get(name).map(|object| {
+        let objects = self.reach()?;
+        if objects.contains_key(name) && self.unreadable().contains(name) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        Ok(objects.get(name).map(|object| {
             let within = |offset: u64| object.len().min(offset as usize);
             object.slice(within(range.start)..within(range.end))
         }))

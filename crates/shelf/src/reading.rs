@@ -6,7 +6,8 @@
 use crate::cache::{Cache, Piece};
 use crate::list::reaching;
 use crate::pack::{Block, Table};
-use crate::{Error, List, PackRef, Shelf};
+use crate::stores::PATIENCE;
+use crate::{Error, List, Pack, PackRef, Shelf};
 use bytes::Bytes;
 use quorate_crypto::Hash;
 use quorate_planted::planted;
@@ -73,8 +74,8 @@ impl Shelf {
         let blocks = &blocks[..blocks.partition_point(|it| it.place.start < start + AHEAD_BYTES)];
         let end = blocks[blocks.len() - 1].place.end;
         let range = pack.table_bytes + start..pack.table_bytes + end;
-        let read = self.read(shard, &pack, range, |stretch| {
-            let open = |it: &Block| Some((it.clone(), it.open(&self.key, stretch, start)?));
+        let read = self.read(shard, &pack, range, &PATIENCES, |stretch| {
+            let open = |it: &Block| Some((it.clone(), it.open(&self.key, &stretch, start)?));
             Some(Vec::from_iter(blocks.iter().map_while(open))).filter(|it| !it.is_empty())
         });
         // The wanted block goes in last, so that it stays longest.
@@ -104,6 +105,12 @@ impl Shelf {
         Ok(entries)
     }
 
+    /// Reads the whole pack from one store that has a good copy, and asks no further one.
+    pub fn any_good_copy(&self, shard: ShardId, pack: PackRef) -> Result<Pack, Error> {
+        let patiences = [PATIENCES[0], PATIENCES[1], PATIENCE];
+        self.read(shard, &pack, 0..pack.size + 1, &patiences, |it| Pack::check(&self.key, pack, it))
+    }
+
     /// Has the stores asked again for what they lacked. Call it every few seconds.
     pub fn forget_losses(&self) {
         self.cache().lost.clear();
@@ -129,8 +136,9 @@ impl Shelf {
         if let Some(Piece::Table(table)) = self.cache().get(&pack.hash) {
             return Ok(table);
         }
-        let read =
-            self.read(shard, pack, 0..pack.table_bytes, |it| Table::open(&self.key, pack, it));
+        let read = self.read(shard, pack, 0..pack.table_bytes, &PATIENCES, |it| {
+            Table::open(&self.key, pack, &it)
+        });
         let table = Arc::new(self.noting_loss(pack.hash, read)?);
         self.cache().insert(pack.hash, Piece::Table(table.clone()), 2 * pack.table_bytes as usize);
         Ok(table)
@@ -142,17 +150,18 @@ impl Shelf {
         shard: ShardId,
         pack: &PackRef,
         range: Range<u64>,
-        open: impl Fn(&[u8]) -> Option<T>,
+        patiences: &[Duration],
+        open: impl Fn(Bytes) -> Option<T>,
     ) -> Result<T, Error> {
         let (object, mut failure) = (self.name_of(shard, pack), None);
         let mut unanswered = Vec::from_iter(0..self.stores.len());
         unanswered.rotate_left(self.favourite.load(Relaxed));
-        for patience in PATIENCES {
+        for &patience in patiences {
             failure = None;
             for at in std::mem::take(&mut unanswered) {
                 let (name, store) = &self.stores[at];
                 let lack = match store.get(&object, range.clone(), patience) {
-                    Ok(copy) => match copy.and_then(|it| open(&it)) {
+                    Ok(copy) => match copy.and_then(&open) {
                         Some(opened) => {
                             self.favourite.store(at, Relaxed);
                             return Ok(opened);
@@ -167,7 +176,16 @@ impl Shelf {
                 }
             }
         }
-        Err(failure.filter(|_| !planted!("silent-store-has-lost-it")).unwrap_or(Error::Lost(*pack)))
+        let gives_its_label = |at: &usize| {
+            let (name, store) = &self.stores[*at];
+            self.check_label(*name, &**store, PATIENCES[0]).is_ok()
+        };
+        Err(match failure.filter(|_| !planted!("silent-store-has-lost-it")) {
+            Some(Error::Failed(name, why)) if unanswered.iter().all(gives_its_label) => {
+                Error::Unreadable(name, Box::new(*pack), why)
+            }
+            failure => failure.unwrap_or(Error::Lost(*pack)),
+        })
     }
 
     fn noting_loss<T>(&self, piece: Hash, read: Result<T, Error>) -> Result<T, Error> {

@@ -32,6 +32,9 @@ pub enum Error {
     /// It may work later.
     #[error("the store `{0}` failed: {1}")]
     Failed(Name, io::Error),
+    /// The store gives its label, and fails on this pack. The copy may have rotted, or may yet be good.
+    #[error("the store `{0}` cannot read the pack of entries {first} to {last}: {2}", first = .1.first, last = .1.last)]
+    Unreadable(Name, Box<PackRef>, io::Error),
     /// It may be the wrong place, or have been emptied.
     #[error(
         "the store `{0}` has no label. If it is the right place, run `quorate fleet shelf label`"
@@ -121,20 +124,43 @@ impl Shelf {
 
     /// Puts it in the store of that name.
     pub fn put_in(&self, name: Name, shard: ShardId, pack: &Pack) -> Result<(), Error> {
-        let (_, store) =
-            self.stores.iter().find(|it| it.0 == name).ok_or(Error::Unlabelled(name))?;
-        self.check_label(name, &**store, PATIENCE)?;
+        let store = self.store(name)?;
+        self.check_label(name, store, PATIENCE)?;
         let put = store.put(&self.name_of(shard, &pack.reference), pack.object.clone(), PATIENCE);
         put.map_err(|why| Error::Failed(name, why))
     }
 
     /// Fails unless every store gives exactly these bytes.
     pub fn read_back(&self, shard: ShardId, pack: &Pack) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|(name, store)| {
-            let copy = self.whole_copy(*name, &**store, shard, &pack.reference)?;
-            let is_kept = copy.as_ref() == Some(&pack.object) || planted!("shelf-is-not-read-back");
-            is_kept.then_some(()).ok_or(Error::NotKept(*name))
-        })
+        self.names().try_for_each(|name| self.read_back_from(name, shard, pack))
+    }
+
+    /// Fails unless the store of that name gives exactly these bytes.
+    pub fn read_back_from(&self, name: Name, shard: ShardId, pack: &Pack) -> Result<(), Error> {
+        let copy = self.whole_copy(name, self.store(name)?, shard, &pack.reference)?;
+        let is_kept = copy.as_ref() == Some(&pack.object) || planted!("shelf-is-not-read-back");
+        is_kept.then_some(()).ok_or(Error::NotKept(name))
+    }
+
+    fn store(&self, name: Name) -> Result<&dyn Objects, Error> {
+        let found = self.stores.iter().find(|it| it.0 == name);
+        found.map(|(_, store)| &**store).ok_or(Error::Unlabelled(name))
+    }
+
+    /// The outer error is the store's. The inner one is the object's: it has failed twice, and the label was read
+    /// after each time.
+    pub(crate) fn probe(
+        &self,
+        name: Name,
+        store: &dyn Objects,
+        object: &str,
+        range: Range<u64>,
+    ) -> Result<io::Result<Option<Bytes>>, Error> {
+        let attempt = || match store.get(object, range.clone(), PATIENCE) {
+            Err(why) => self.check_label(name, store, PATIENCE).map(|()| Err(why)),
+            copy => Ok(copy),
+        };
+        attempt()?.map_or_else(|_| attempt(), |copy| Ok(Ok(copy)))
     }
 
     /// It asks for one byte more than there should be, which shows an object that has grown.
@@ -146,8 +172,8 @@ impl Shelf {
         pack: &PackRef,
     ) -> Result<Option<Bytes>, Error> {
         self.check_label(name, store, PATIENCE)?;
-        let copy = store.get(&self.name_of(shard, pack), 0..pack.size + 1, PATIENCE);
-        copy.map_err(|why| Error::Failed(name, why))
+        let copy = self.probe(name, store, &self.name_of(shard, pack), 0..pack.size + 1)?;
+        copy.map_err(|why| Error::Unreadable(name, Box::new(*pack), why))
     }
 
     pub(crate) fn name_of(&self, shard: ShardId, pack: &PackRef) -> String {

@@ -5,6 +5,7 @@ use crate::{Error, List, Pack, PackRef, Shelf};
 use bytes::Bytes;
 use quorate_crypto::Hash;
 use quorate_protocol::{Name, ShardId};
+use std::collections::BTreeMap;
 
 const RAISED: &[u8] = b"some copy was bad\n";
 const LOWERED: &[u8] = b"every copy was good\n";
@@ -15,8 +16,10 @@ const MOST_FLAG_BYTES: u64 = 64;
 pub struct Scrubbed {
     /// A good copy, if any store has one.
     pub good: Option<Pack>,
-    /// The stores that lack it, or give other bytes.
+    /// The stores that lack it, give other bytes, or cannot read it.
     pub bad: Vec<Name>,
+    /// What those said that cannot read it. The pack is not known to be lost while there is one.
+    pub unreadable: BTreeMap<Name, Error>,
     /// Why the others gave nothing.
     pub failures: Vec<Error>,
 }
@@ -27,6 +30,10 @@ impl Shelf {
         let mut found = Scrubbed::default();
         for (name, store) in &self.stores {
             match self.whole_copy(*name, &**store, shard, &pack) {
+                Err(why @ Error::Unreadable(..)) => {
+                    found.bad.push(*name);
+                    found.unreadable.insert(*name, why);
+                }
                 Err(why) => found.failures.push(why),
                 Ok(copy)
                     if found.good.as_ref().is_some_and(|it| Some(&it.object) == copy.as_ref()) => {}
@@ -43,18 +50,18 @@ impl Shelf {
     pub fn is_everywhere(&self, shard: ShardId, pack: &PackRef) -> Result<bool, Error> {
         self.check_labels()?;
         self.stores.iter().try_fold(true, |so_far, (name, store)| {
-            let head = store.get(&self.name_of(shard, pack), 0..pack.table_bytes, PATIENCE);
-            let head = head.map_err(|why| Error::Failed(*name, why))?;
-            Ok(so_far && head.is_some_and(|it| Hash::of(&it) == pack.hash))
+            let head =
+                self.probe(*name, &**store, &self.name_of(shard, pack), 0..pack.table_bytes)?;
+            Ok(so_far && head.ok().flatten().is_some_and(|it| Hash::of(&it) == pack.hash))
         })
     }
 
-    /// Whether some store says that the shard's packs are all to be checked.
+    /// Whether some store says that the shard's packs are all to be checked. A flag that cannot be read is raised.
     pub fn is_flagged(&self, shard: ShardId) -> Result<bool, Error> {
         self.stores.iter().try_fold(false, |so_far, (name, store)| {
-            let flag = store.get(&self.name_of_flag(shard), 0..MOST_FLAG_BYTES, PATIENCE);
-            let flag = flag.map_err(|why| Error::Failed(*name, why))?;
-            Ok(so_far || flag.is_some_and(|it| it != LOWERED))
+            let flag =
+                self.probe(*name, &**store, &self.name_of_flag(shard), 0..MOST_FLAG_BYTES)?;
+            Ok(so_far || !flag.is_ok_and(|it| it.is_none_or(|it| it == LOWERED)))
         })
     }
 

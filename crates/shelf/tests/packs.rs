@@ -3,8 +3,11 @@
 use bytes::Bytes;
 use quorate_crypto::Hash;
 use quorate_shelf::{Cached, Error, InMemory, Key, List, Objects, Shelf, Sizes};
-use std::sync::Arc;
+use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 const ENTRIES_PER_PACK: u64 = 5;
 
@@ -147,6 +150,59 @@ fn an_entry_is_lost_only_if_every_store_says_so() {
     assert!(shelf.remake(7, pack, &[1, 2, 3, 4, 6].map(entry)).is_none());
     shelf.put(7, &shelf.remake(7, pack, &[1, 2, 3, 4, 5].map(entry)).unwrap()).unwrap();
     rig.assert_whole(1);
+}
+
+#[test]
+fn a_copy_that_its_store_cannot_read_is_bad_but_not_known_to_be_lost() {
+    let rig = Rig::with(1);
+    let (pack, shelf) = (*rig.list.newest().unwrap(), rig.cold());
+    let object = rig.stores[0].objects().keys().next().unwrap().clone();
+    rig.stores[0].unreadable().insert(object);
+    let found = shelf.scrub(7, pack);
+    assert_eq!((found.bad, found.failures.len()), (vec!["a".parse().unwrap()], 0));
+    assert!(!shelf.is_everywhere(7, &pack).unwrap());
+    rig.stores[1].lose_packs();
+    assert_eq!(rig.read(2), Cached::Unknown);
+    assert!(matches!(shelf.any_good_copy(7, pack), Err(Error::Unreadable(..))));
+    rig.stores[0].is_down.store(true, Relaxed);
+    assert_eq!(shelf.scrub(7, pack).bad, ["b".parse().unwrap()]);
+    assert!(matches!(shelf.any_good_copy(7, pack), Err(Error::Failed(..))));
+}
+
+/// It adds up how long its callers would have waited.
+#[derive(Default)]
+struct Hanging(Mutex<Duration>);
+
+impl Objects for Hanging {
+    fn put(&self, name: &str, _: Bytes, patience: Duration) -> io::Result<()> {
+        self.delete(name, patience)
+    }
+
+    fn get(&self, name: &str, _: Range<u64>, patience: Duration) -> io::Result<Option<Bytes>> {
+        self.delete(name, patience).map(|()| None)
+    }
+
+    fn delete(&self, _: &str, patience: Duration) -> io::Result<()> {
+        *self.0.lock().unwrap() += patience;
+        Err(io::ErrorKind::TimedOut.into())
+    }
+}
+
+#[test]
+fn a_hanging_store_delays_the_search_for_good_copies_once_and_briefly() {
+    let rig = Rig::with(20);
+    for (hangs, sound, store) in [("a", "b", 1), ("b", "a", 0)] {
+        let hanging = Arc::<Hanging>::default();
+        let stores: [(_, Arc<dyn Objects>); 2] =
+            [(hangs, hanging.clone()), (sound, rig.stores[store].clone())];
+        let stores = stores.map(|(name, it)| (name.parse().unwrap(), it)).into();
+        let shelf = Shelf::new(Hash::ZERO, Key::new(&[1; 32]), stores, Sizes::default());
+        for first in (1..=rig.list.last()).rev().step_by(ENTRIES_PER_PACK as usize) {
+            let pack = shelf.find(7, &rig.list, first).unwrap().unwrap();
+            assert_eq!(shelf.any_good_copy(7, pack).unwrap().reference, pack);
+        }
+        assert!(*hanging.0.lock().unwrap() < Duration::from_secs(1));
+    }
 }
 
 #[test]

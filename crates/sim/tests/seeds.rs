@@ -75,14 +75,15 @@ fn three_hundred_seeds_pass_and_meet_everything() {
 fn sixty_seeds_with_a_shelf_pass_and_meet_everything() {
     let (total, failed) = simulate_all((FIRST_SEED_WITH_A_SHELF..).take(60), 3);
     assert_eq!(failed, [0; 0], "these seeds failed");
-    for name in "Down Emptied Altered Swapped DropsPuts packs mended fetches".split(' ') {
+    for name in "Down Emptied Altered unreadable Swapped DropsPuts packs mended fetches".split(' ')
+    {
         assert!(total.get("shelf", name) > 0, "{name} is not among the shelf's counts:\n{total}");
     }
 }
 
 #[test]
 fn seeds_with_a_shelf_amid_damage_and_lost_packs_lose_no_last_copy() {
-    let (total, failed) = simulate_all((FIRST_SEED_WITH_LOST_PACKS..).take(20), 3);
+    let (total, failed) = simulate_all((FIRST_SEED_WITH_LOST_PACKS..).take(30), 3);
     assert_eq!(failed, [0; 0], "these seeds failed");
     for name in ["lost_in_both", "smashed_bases", "smashed_entries"] {
         assert!(total.get("shelf", name) > 0, "{name} is not among the shelf's counts:\n{total}");

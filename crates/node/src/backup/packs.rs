@@ -86,12 +86,10 @@ fn read_back(
         if pack.first >= entries.end {
             break;
         }
-        let mut copies = shelf.scrub(shard, pack);
-        if copies.good.is_none() {
-            let lost = Packs::Lost(pack.first..pack.last + 1);
-            return copies.failures.pop().map_or(Ok(lost), |why| Err(why.into()));
-        }
-        next = pack.last + 1;
+        next = match shelf.any_good_copy(shard, pack) {
+            Err(Error::Lost(_)) => return Ok(Packs::Lost(pack.first..pack.last + 1)),
+            copy => copy?.reference.last + 1,
+        };
     }
     Ok(Packs::Whole)
 }

@@ -117,7 +117,13 @@ impl Run {
             (Mishap::Emptied, _) => liar.objects().clear(),
             (Mishap::Altered, [(name, object), ..]) => {
                 let mut altered = object.to_vec();
-                altered[world.rng.random_range(0..object.len())] ^= 1;
+                let at = world.rng.random_range(0..object.len());
+                altered[at] ^= 1;
+                // A store with checksums of its own fails the read.
+                if at % 2 == 0 {
+                    liar.unreadable().insert(name.clone());
+                    self.load.client.summary.add("shelf", "unreadable", 1);
+                }
                 liar.objects().insert(name.clone(), Bytes::from(altered));
             }
             (Mishap::Swapped, [(name, _), (_, other)]) => {

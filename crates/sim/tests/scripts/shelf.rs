@@ -2,6 +2,7 @@
 
 mod last_copies;
 mod stalls;
+mod unreadable;
 
 use crate::backups::restore;
 use crate::items::{FIVE, Item};

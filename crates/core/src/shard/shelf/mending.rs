@@ -31,7 +31,7 @@ impl<'a> Mender<'a> {
     /// Succeeds only if every store now has a good copy.
     pub fn mend(&mut self, pack: PackRef) -> Result<(), Error> {
         let Self { shelf, shard, log, .. } = *self;
-        let Scrubbed { good, bad, mut failures } = shelf.scrub(shard, pack);
+        let Scrubbed { good, bad, mut unreadable, mut failures } = shelf.scrub(shard, pack);
         self.tally.bytes += pack.size;
         let Some(first_bad) = bad.first() else { return failures.pop().map_or(Ok(()), Err) };
         if !self.may_write {
@@ -43,15 +43,21 @@ impl<'a> Mender<'a> {
         }
         let own = || read_entries(log, pack.first..=pack.last, usize::MAX);
         let Some(good) = good.or_else(|| shelf.remake(shard, pack, &own()?)) else {
-            return Err(failures.pop().unwrap_or(Error::Lost(pack)));
+            let doubt = failures.pop().or(unreadable.into_values().next());
+            return Err(doubt.unwrap_or(Error::Lost(pack)));
         };
         for name in bad {
             tracing::warn!(shard, store = %name, first = pack.first, "putting a pack on the shelf again");
-            match shelf.put_in(name, shard, &good) {
+            let put = shelf.put_in(name, shard, &good);
+            match put.and_then(|()| shelf.read_back_from(name, shard, &good)) {
                 Ok(()) => self.tally.mended += 1,
-                Err(why) => failures.push(why),
+                Err(why) => {
+                    tracing::warn!(shard, error = %why, "the copy is not mended");
+                    // A store that can neither read nor replace this object may still take the others.
+                    failures.push(unreadable.remove(&name).unwrap_or(why));
+                }
             }
         }
-        failures.pop().map_or_else(|| shelf.read_back(shard, &good), Err)
+        failures.pop().map_or(Ok(()), Err)
     }
 }

@@ -98,6 +98,12 @@ impl NodeShelf {
         // A status is short, and any client may read it. So only the log has the store's own words.
         let shown = match error {
             Error::Failed(name, _) => format!("the store `{name}` does not answer"),
+            Error::Unreadable(name, pack, _) => {
+                format!(
+                    "the store `{name}` cannot read the pack of entries {} to {}",
+                    pack.first, pack.last
+                )
+            }
             error => error.to_string(),
         };
         self.trouble = Some((shown, now));

@@ -11,7 +11,7 @@ use crate::{Job, Lane};
 use quorate_consensus::Index;
 use quorate_planted::planted;
 use quorate_protocol::ShardId;
-use quorate_shelf::{Error, List, Shelf};
+use quorate_shelf::{Error, List, PackRef, Shelf};
 use rand::Rng;
 use std::collections::BTreeSet;
 
@@ -41,8 +41,10 @@ pub(super) struct Scrubber {
     has_glanced: bool,
     /// The first entries of the packs that some store lacked when they were last asked for.
     missing: BTreeSet<Index>,
-    /// When the first of those is next read out of turn.
+    /// When one of those is next read out of turn.
     rereads_at: u64,
+    /// They take turns from this entry on, so that one that stays missing holds up no other.
+    rereads_from: Index,
 }
 
 /// What one job of a scrubber does.
@@ -202,14 +204,16 @@ impl Shard {
             (turns.glances_at, scrubber.has_glanced) = (u64::MAX, true);
             begin(Work::Glance { from: kept_from });
         }
-        let reread = scrubber.missing.first().copied().filter(|_| now >= scrubber.rereads_at);
+        let reread =
+            scrubber.missing.range(scrubber.rereads_from..).chain(&scrubber.missing).next();
+        let reread = reread.copied().filter(|_| now >= scrubber.rereads_at);
         let due_at = reread.map_or(scrubber.due_at, |_| scrubber.due_at.min(scrubber.rereads_at));
         if now < due_at || !turns.take(now, due_at) {
             return;
         }
         let from = match reread {
             Some(first) => {
-                scrubber.rereads_at = now + RETRY_MS;
+                (scrubber.rereads_at, scrubber.rereads_from) = (now + RETRY_MS, first + 1);
                 // The retention has passed it, or else it is noted again under its own first entry.
                 if first < kept_from {
                     scrubber.missing.remove(&first);
@@ -245,6 +249,7 @@ pub(super) fn glance(
     let missing = match shelf.find(shard, list, from) {
         Ok(Some(pack)) if !shelf.is_everywhere(shard, &pack)? => Some(pack.first),
         Err(Error::Lost(pack)) => Some(pack.first),
+        Err(Error::Unreadable(_, pack, _)) => Some(pack.first),
         found => found.map(|_| None)?,
     };
     Ok(Glance { missing, is_flagged: is_flagged(shelf, shard)? })
@@ -258,18 +263,22 @@ pub(super) fn step(mender: &mut Mender, list: &List, task: Task) -> (Step, Optio
     let (shelf, shard) = (mender.shelf, mender.shard);
     let lowered = if task.lowers_flag { shelf.flag(shard, false) } else { Ok(()) };
     let mut step = Step { task, next: task.from, found: None, is_flagged: None };
+    let mut mend = |pack: PackRef| {
+        let mended = mender.mend(pack);
+        let is_known = matches!(mended, Ok(()) | Err(Error::Lost(_) | Error::Unreadable(..)));
+        (step.next, step.found) = (pack.last + 1, is_known.then_some((pack.first, mended.is_ok())));
+        mended
+    };
     let mended = match shelf.find(shard, list, task.from) {
         Ok(None) => {
             (step.next, step.found) = (0, Some((task.from, true)));
             Ok(())
         }
         // Without its table, the packs below it cannot be found.
-        Ok(Some(pack)) | Err(Error::Lost(pack)) => {
-            let mended = mender.mend(pack);
-            let is_known = matches!(mended, Ok(()) | Err(Error::Lost(_)));
-            (step.next, step.found) =
-                (pack.last + 1, is_known.then_some((pack.first, mended.is_ok())));
-            mended
+        Ok(Some(pack)) | Err(Error::Lost(pack)) => mend(pack),
+        // If it can be read after all, the pass goes on below it.
+        Err(Error::Unreadable(_, parent, _)) => {
+            mend(*parent).inspect(|()| (step.next, step.found) = (task.from, None))
         }
         Err(why) => Err(why),
     };
