@@ -6,15 +6,13 @@
 
 use anyhow::{Context, Result, bail};
 use quorate_client::words::list;
-use quorate_node::OldNode;
+use quorate_node::{OldNode, read_ledgers};
 use quorate_protocol::ledger::{Filing, Record};
 use quorate_protocol::{Birth, Epoch, GenerationCause, GenerationId, Name, ReportedKey, Suspect};
-use quorate_store::ReadOnlyDisk;
-use quorate_witness::{STORE_DIR, StoredLedgers, View};
+use quorate_witness::View;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 
 const TERMS: &str = "\
 This cannot be undone. Migrate every node of the fleet, and start none of them with an older release again.
@@ -191,16 +189,6 @@ fn has_pardoned_the_restore(
     let Some(pardon) = pardon else { return Ok(false) };
     let signed_in = ledger.link(&live.committee(), pardon.epoch)?.and_then(|it| it.generation_id());
     Ok(since_restore.is_none_or(|all| signed_in.is_some_and(|id| all.contains(&id))))
-}
-
-/// Opens a node's ledgers in a way that cannot change them.
-fn read_ledgers(data_dir: &Path, shards: u32) -> Result<StoredLedgers> {
-    let (store, mut places) = (data_dir.join(STORE_DIR), BTreeMap::new());
-    for file in store.read_dir().with_context(|| format!("cannot list {}", store.display()))? {
-        let file = file?;
-        places.insert(format!("{STORE_DIR}/{}", file.file_name().display()), file.path());
-    }
-    Ok(StoredLedgers::open(Arc::new(ReadOnlyDisk::new(places)), shards)?)
 }
 
 /// Groups `filings` by the reported key. Below level 7 a report ends when that key or its reporter is revoked.

@@ -3,9 +3,10 @@
 //! A load balancer gives each connection to any node. So a request names its node, and is made again on
 //! a new connection until that node has it.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorate_api::{NETWORK_HEADER, NODE_HEADER};
 use quorate_client::ClusterFile;
+use quorate_core::Kept;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_node::backup::{Asked, Listing, Packs, Shelved, StoreKind, Wanted};
 use quorate_protocol::{NodeId, ShardId, fleet::Node, reply::Progress};
@@ -90,6 +91,13 @@ impl Source {
     /// Has the node read the packs of these entries from the shelf's stores.
     pub fn read_packs(&self, node: &Node, shelved: Shelved) -> Result<Packs> {
         json(self.ask(node, &Asked::Shelf { shelved })?)
+    }
+
+    /// The first entry that the shard still needs, if the node's replica has all that the shard has acknowledged.
+    pub fn first_needed(&self, node: &Node, shard: ShardId) -> Result<u64> {
+        let floor = self.progress(node, shard)?;
+        let kept: Option<Kept> = json(self.ask(node, &Asked::Kept { kept: shard })?)?;
+        kept.and_then(|it| it.first_needed(floor)).context("it lags behind its shard")
     }
 
     /// Tells the node that a backup is complete.

@@ -65,6 +65,11 @@ pub enum Asked {
         /// The entries whose packs the node is to read from the stores.
         shelved: Shelved,
     },
+    /// The reply is a [`Kept`](quorate_core::Kept), or null if the node has no replica of that shard.
+    Kept {
+        /// The shard whose expired packs are about to be deleted.
+        kept: ShardId,
+    },
     /// Says that a backup is complete, for the metrics. The reply is empty.
     Done {
         /// Always true.
@@ -85,25 +90,27 @@ struct Fields {
     provers: Option<bool>,
     done: Option<bool>,
     shelved: Option<Shelved>,
+    kept: Option<ShardId>,
 }
 
 impl TryFrom<Fields> for Asked {
     type Error = &'static str;
 
     fn try_from(
-        Fields { store, held, ticket, more, damaged, provers, done, shelved }: Fields,
+        Fields { store, held, ticket, more, damaged, provers, done, shelved, kept }: Fields,
     ) -> Result<Self, Self::Error> {
         const PATH_BYTES: usize = 4096;
-        match (store, held, damaged, provers, done, shelved) {
-            (Some(store), Some(held), None, None, None, None) => {
+        match (store, held, damaged, provers, done, shelved, kept) {
+            (Some(store), Some(held), None, None, None, None, None) => {
                 Ok(Self::Files(Wanted { store, held, ticket, more }))
             }
-            (None, None, Some(damaged), None, None, None) if damaged.len() <= PATH_BYTES => {
+            (None, None, Some(damaged), None, None, None, None) if damaged.len() <= PATH_BYTES => {
                 Ok(Self::Inspection { damaged })
             }
-            (None, None, None, Some(true), None, None) => Ok(Self::Provers { provers: true }),
-            (None, None, None, None, Some(true), None) => Ok(Self::Done { done: true }),
-            (None, None, None, None, None, Some(shelved)) => Ok(Self::Shelf { shelved }),
+            (None, None, None, Some(true), None, None, None) => Ok(Self::Provers { provers: true }),
+            (None, None, None, None, Some(true), None, None) => Ok(Self::Done { done: true }),
+            (None, None, None, None, None, Some(shelved), None) => Ok(Self::Shelf { shelved }),
+            (None, None, None, None, None, None, Some(kept)) => Ok(Self::Kept { kept }),
             _ => Err("give `store` and `held`, or else the path that is `damaged`"),
         }
     }
@@ -177,6 +184,7 @@ pub(crate) fn start(node: &Node, provers: &[PublicKey], request: &[u8]) -> io::R
         }
         Asked::Files(wanted) => wanted,
         Asked::Shelf { shelved } => return packs::start(node, shelved),
+        Asked::Kept { kept } => return Ok(tell_what_is_kept(node, kept)),
         Asked::Inspection { damaged } => {
             input_queue.push(Input::Suspect(damaged));
             return Ok(mpsc::channel(1).1);
@@ -206,6 +214,16 @@ pub(crate) fn start(node: &Node, provers: &[PublicKey], request: &[u8]) -> io::R
         drop(turn);
     });
     Ok(pieces)
+}
+
+fn tell_what_is_kept(node: &Node, shard: ShardId) -> Pieces {
+    let ((to_pin, pinned), (out, pieces)) = (oneshot::channel(), mpsc::channel(1));
+    node.input_queue.push(Input::Pin(to_pin));
+    tokio::task::spawn_blocking(move || {
+        let kept = pinned.blocking_recv().ok().and_then(|mut it| it.kept.remove(&shard));
+        _ = out.try_send(serde_json::to_vec(&kept).map(Into::into).map_err(Into::into));
+    });
+    pieces
 }
 
 fn take_turn() -> io::Result<SemaphorePermit<'static>> {

@@ -5,8 +5,9 @@ use crate::private;
 use anyhow::{Context, Result, ensure};
 use quorate_core::LOG_DIR;
 use quorate_core::directory::{Contents, Token};
-use quorate_protocol::checked;
-use quorate_store::FileName;
+use quorate_protocol::{NodeId, checked};
+use quorate_store::{FileName, ReadOnlyDisk};
+use quorate_witness::StoredLedgers;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -14,6 +15,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 pub const WITNESS_STORE: &str = "witness";
@@ -122,10 +124,30 @@ fn is_new(dir: &Path) -> Result<bool> {
     exists(&dir.join(NEW))
 }
 
-/// Whether both stores have files, and no node has finished a start on it.
-pub fn is_as_restored(dir: &Path) -> Result<bool> {
-    let is_filled = has_own_file(&dir.join(WITNESS_STORE))? && has_own_file(&dir.join(LOG_DIR))?;
-    Ok(is_filled && swept_for(dir)?.is_empty())
+/// Whether it has the stores that a restore gives this node, and no node has finished a start on it.
+/// `founded_here` says of each shard whether the charter places it on the node.
+pub fn is_as_restored(dir: &Path, node: NodeId, founded_here: &[bool]) -> Result<bool> {
+    if !has_own_file(&dir.join(WITNESS_STORE))? || !swept_for(dir)?.is_empty() {
+        return Ok(false);
+    }
+    let has_no_replica = |ledgers: StoredLedgers| {
+        !(0..).zip(founded_here).any(|(shard, at_first)| {
+            ledgers.accepted(shard).placement().map_or(*at_first, |it| it.voters.contains(&node))
+        })
+    };
+    // Ledgers that cannot be read do not excuse a missing log.
+    Ok(has_own_file(&dir.join(LOG_DIR))?
+        || read_ledgers(dir, founded_here.len() as u32).is_ok_and(has_no_replica))
+}
+
+/// Opens a node's ledgers in a way that cannot change them.
+pub fn read_ledgers(data_dir: &Path, shards: u32) -> Result<StoredLedgers> {
+    let (store, mut places) = (data_dir.join(WITNESS_STORE), BTreeMap::new());
+    for file in store.read_dir().with_context(|| format!("cannot list {}", store.display()))? {
+        let file = file?;
+        places.insert(format!("{WITNESS_STORE}/{}", file.file_name().display()), file.path());
+    }
+    Ok(StoredLedgers::open(Arc::new(ReadOnlyDisk::new(places)), shards)?)
 }
 
 fn is_blank(dir: &Path) -> Result<bool> {

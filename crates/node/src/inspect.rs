@@ -16,10 +16,11 @@ pub fn run(config_file: &Path, dir: Option<PathBuf>, as_json: bool) -> Result<()
     let config = Config::load(config_file)?;
     let (id, list) = (config.id, peers_file(&config, config_file));
     let dir = dir.unwrap_or(config.data_dir.clone());
-    let network = read_charter(&config.charter)?.network();
+    let charter = read_charter(&config.charter)?;
+    let network = charter.network();
     let stand_ins = read_stand_ins(&config)?;
     let fleet = stand_ins.restore.unwrap_or(network);
-    let known = KnownPeers::load(&list, fleet, id)?.among(&stand_ins);
+    let known = KnownPeers::load(&list, fleet, id)?.among(&stand_ins, &charter);
     crate::owner::check_usable(&dir, fleet, id, known.data_format)?;
     let (listed, found) = (known.disk.listed(), own_disk::examine(&known, &dir)?);
     let verdict = judge(&listed, &found);

@@ -9,7 +9,7 @@ use crate::private;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_core::{FleetEpoch, StandIns};
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::fleet::{LEVEL, Level, Node};
+use quorate_protocol::fleet::{Charter, LEVEL, Level, Node};
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{NodeId, checked};
 use rustix::io::Errno;
@@ -171,10 +171,19 @@ impl KnownPeers {
         Ok(none)
     }
 
-    /// Adds what only the file of stand-ins tells. A data directory is judged by that too.
-    pub fn among(mut self, stand_ins: &StandIns) -> Self {
+    /// Adds what only the file of stand-ins and the charter tell. A data directory is judged by that too.
+    pub fn among(mut self, stand_ins: &StandIns, charter: &Charter) -> Self {
         self.disk.is_stand_in = stand_ins.nodes.contains_key(&self.node);
+        if self.disk.is_stand_in {
+            let founders = charter.roster();
+            let is_here = |shard| founders.founding_replicas(shard).contains(&self.node);
+            self.disk.founded_here = (0..charter.shards).map(is_here).collect();
+        }
         self
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.node
     }
 
     pub fn note_loss(&mut self, path: &Path) -> Result<()> {

@@ -35,10 +35,10 @@ pub fn give_up(
 pub fn accept_empty(config: &Config, args: &Args) -> Result<()> {
     check_user(config, &args.config)?;
     let (dir, id, path) = (&config.data_dir, config.id, peers_file(config, &args.config));
-    let stand_ins = read_stand_ins(config)?;
-    let fleet = stand_ins.restore.unwrap_or(read_charter(&config.charter)?.network());
+    let (stand_ins, charter) = (read_stand_ins(config)?, read_charter(&config.charter)?);
+    let fleet = stand_ins.restore.unwrap_or(charter.network());
     let (disk, _) = owner::open_up_to(args.newest_level(), dir, fleet, id)?;
-    let mut known = KnownPeers::load(&path, fleet, id)?.among(&stand_ins);
+    let mut known = KnownPeers::load(&path, fleet, id)?.among(&stand_ins, &charter);
     let counts = own_disk::start(&mut known, &path, dir, args.newest_level())?.verdict.counts();
     // It holds the directory's lock.
     let disk = Arc::new(disk);
@@ -73,9 +73,10 @@ pub fn trust_disk(config: &Config, args: &Args) -> Result<()> {
 pub fn trust(config: &Config, config_file: &Path) -> Result<()> {
     check_user(config, config_file)?;
     let (dir, id) = (&config.data_dir, config.id);
-    let stand_ins = read_stand_ins(config)?;
-    let fleet = stand_ins.restore.unwrap_or(read_charter(&config.charter)?.network());
-    let known = KnownPeers::load(&peers_file(config, config_file), fleet, id)?.among(&stand_ins);
+    let (stand_ins, charter) = (read_stand_ins(config)?, read_charter(&config.charter)?);
+    let fleet = stand_ins.restore.unwrap_or(charter.network());
+    let known =
+        KnownPeers::load(&peers_file(config, config_file), fleet, id)?.among(&stand_ins, &charter);
     let verdict = judge(&known.disk.listed(), &own_disk::examine(&known, dir)?);
     ensure!(
         verdict.counts() || verdict.is_unproven(),

@@ -54,6 +54,9 @@ pub struct Note {
     /// A restore made this node, by its file of stand-ins.
     #[serde(skip)]
     pub is_stand_in: bool,
+    /// For a stand-in, whether the charter places each shard on its number.
+    #[serde(skip)]
+    pub founded_here: Vec<bool>,
 }
 
 impl Note {
@@ -113,11 +116,10 @@ pub fn examine(known: &KnownPeers, dir: &Path) -> Result<Found> {
         Some(label) if *moves > 0 => !data_dir::has_mark_of_move(dir, *moves, label)?,
         _ => false,
     };
+    let is_as_restored = || data_dir::is_as_restored(dir, known.node(), &known.disk.founded_here);
     let contents = match data_dir::contents(dir)? {
         // A restore of 0.10.0 marked its directories as new. That mark must not found an empty network.
-        Contents::New if known.disk.is_stand_in && !data_dir::is_as_restored(dir)? => {
-            Contents::Lost
-        }
+        Contents::New if known.disk.is_stand_in && !is_as_restored()? => Contents::Lost,
         contents => contents,
     };
     Ok(Found {

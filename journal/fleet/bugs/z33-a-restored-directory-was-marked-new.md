@@ -13,7 +13,7 @@
 **Fix.** A restore ends by doing what a stop does. It removes both marks, leaves a token in the directory, names it in the list and records the sweep. The rule has no case for restores any more. The list still says that the node has not started, so a first start that cannot write it is refused as before.
 The missing `log/` is noticed by [the record in each store](z35-an-old-copy-passed-for-the-disk.md).
 
-0.10.0 may have written a restore that has yet to start. For a node that `stand-ins.json` lists, the mark `new` therefore counts only if both stores have files and no sweep is recorded. A start now removes the marks before it sweeps, so that a crash between the two is still a first start.
+0.10.0 may have written a restore that has yet to start. For a node that `stand-ins.json` lists, the mark `new` therefore counts only if both stores have files and no sweep is recorded. (A node without a replica has no log, which was Y145.) A start now removes the marks before it sweeps, so that a crash between the two is still a first start.
 
 | Option, weighed by reading | Verdict |
 |---|---|

@@ -2,18 +2,19 @@
 //!
 //! A backup has each shard's list of packs, and says how far the retention had come. Every later backup, and
 //! the fleet itself, has come at least as far, unless the fleet has gone back since. So an operator prunes by the
-//! oldest backup that is kept, and nothing is deleted until the running fleet has shown that it follows from that.
+//! oldest backup that is kept, and nothing is deleted until the running fleet has said that it keeps none of it.
 
 use super::contents::Contents;
 use super::folder::Folder;
 use super::lock_for_reading;
 use super::manifest::Manifest;
+use crate::source::Source;
 use anyhow::{Result, bail, ensure};
 use quorate_buckets::ShelfFile;
-use quorate_client::Client;
+use quorate_client::{Client, ClusterFile};
 use quorate_core::BackedUp;
-use quorate_protocol::Name;
-use quorate_protocol::reply::{Gap, GapCause};
+use quorate_protocol::reply::{Gap, GapCause, NetworkView};
+use quorate_protocol::{Name, ShardId};
 use quorate_shelf::{Error, Shelf};
 use serde::Serialize;
 use std::path::Path;
@@ -76,8 +77,8 @@ pub fn verify_shelf(file: &ShelfFile, backup: &Path) -> Result<ShelfSummary> {
     Ok(summary)
 }
 
-/// Fails unless the running fleet has come at least as far as the backup. A restored one shares its older packs with
-/// the fleet that was lost, and may keep for years what that had let expire.
+/// Fails if the running fleet is known not to follow from the backup. A restored one shares its older packs with the
+/// fleet that was lost, and its own backups may need for years what that had let expire.
 async fn check_descent(client: &Client, manifest: &Manifest) -> Result<()> {
     let (roster, _) = client.roster().await?;
     let gaps = client.history(Name::fleet(), None, 1).await?.gaps;
@@ -93,31 +94,65 @@ async fn check_descent(client: &Client, manifest: &Manifest) -> Result<()> {
     Ok(())
 }
 
-/// Finds the packs that were past the retention when the backup was made. Given a client of the running `fleet`, it
-/// also deletes them from every store.
+/// Asks the replicas in turn, since only the leader is sure to be up to date.
+fn first_needed(source: &Source, network: &NetworkView, shard: ShardId) -> Result<u64> {
+    let replicas = &network.shards[shard as usize].replicas;
+    let mut failures = String::new();
+    for node in network.nodes.iter().filter(|it| replicas.contains(&it.id)) {
+        match source.first_needed(node, shard) {
+            Ok(first) => return Ok(first),
+            Err(why) => failures += &format!("\n  node {}: {why:#}", node.id),
+        }
+    }
+    bail!(
+        "no replica says what shard {shard} still keeps, so nothing was deleted. A node of release 0.10.0 \
+         cannot say that{failures}"
+    )
+}
+
+/// Finds the packs that were past the retention when the backup was made. Given the running `fleet`, it also deletes
+/// them from every store.
 pub async fn prune_shelf(
     file: &ShelfFile,
     backup: &Path,
-    fleet: Option<&Client>,
+    fleet: Option<(&ClusterFile, &Client)>,
 ) -> Result<ShelfSummary> {
-    let _lock = lock_for_reading(backup)?;
-    if let Some(client) = fleet {
+    let (_lock, mut live) = (lock_for_reading(backup)?, None);
+    if let Some((cluster, client)) = fleet {
         check_descent(client, &Manifest::load(backup)?).await?;
+        live = Some((cluster, client.network().await?));
     }
-    tokio::task::block_in_place(|| prune(file, backup, fleet.is_some()))
+    tokio::task::block_in_place(|| prune(file, backup, live))
 }
 
-fn prune(file: &ShelfFile, backup: &Path, deletes: bool) -> Result<ShelfSummary> {
-    let ((shelf, shards), mut summary) = (open(file, backup)?, ShelfSummary::default());
+fn prune(
+    file: &ShelfFile,
+    backup: &Path,
+    live: Option<(&ClusterFile, NetworkView)>,
+) -> Result<ShelfSummary> {
+    let (shelf, shards) = open(file, backup)?;
     ensure!(
         !shards.iter().any(|it| it.awaits_closing()),
         "the backup is of a restored fleet that is on hold. It may be a drill, whose packs the live fleet needs"
     );
+    let mut expired = Vec::new();
     for (shard, shelving) in (0..).zip(shards.iter().map(BackedUp::shelving)) {
-        for pack in shelf.expired(shard, &shelving.list, shelving.kept_from)? {
-            deletes.then(|| shelf.delete(shard, &pack)).transpose()?;
-            (summary.packs, summary.bytes) = (summary.packs + 1, summary.bytes + pack.size);
-        }
+        expired.push((shard, shelf.expired(shard, &shelving.list, shelving.kept_from)?));
     }
-    Ok(summary)
+    let all = expired.iter().flat_map(|(shard, packs)| packs.iter().map(|it| (*shard, it)));
+    if let Some((cluster, network)) = live {
+        let source = Source::new(cluster)?;
+        for (shard, packs) in &expired {
+            let Some(last) = packs.iter().map(|it| it.last).max() else { continue };
+            let first = first_needed(&source, &network, *shard)?;
+            ensure!(
+                last < first,
+                "shard {shard} still keeps entries {first} to {last}, which had expired in that backup, so the fleet \
+                 has gone back since. Nothing was deleted. Name the oldest backup that was made since"
+            );
+        }
+        all.clone().try_for_each(|(shard, pack)| shelf.delete(shard, pack))?;
+    }
+    let bytes = all.clone().map(|(_, pack)| pack.size).sum();
+    Ok(ShelfSummary { packs: all.count(), bytes, faults: Vec::new() })
 }

@@ -41,6 +41,29 @@ pub struct PinnedFiles {
     pub lost_entries: BTreeSet<(ShardId, Index)>,
     /// Each shard's list of packs.
     pub packs: BTreeMap<ShardId, Arc<quorate_shelf::List>>,
+    /// How much of each shard's list is still needed.
+    pub kept: BTreeMap<ShardId, Kept>,
+}
+
+/// What one replica still needs of the shelf.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Kept {
+    /// How far the replica has come.
+    progress: Progress,
+    /// It needs no earlier entry.
+    from: Index,
+}
+
+impl Kept {
+    /// The first entry that the shard needs, if this replica can speak for it. See [`BackedUp::reaches`].
+    pub fn first_needed(self, floor: Progress) -> Option<Index> {
+        reaches(self.progress, floor).then_some(self.from)
+    }
+}
+
+/// A log from another life may have any term and length.
+fn reaches(own: Progress, floor: Progress) -> bool {
+    own >= floor && quorate_consensus::follows_in_one_life(own.term, floor.term)
 }
 
 /// An entry of a shard's log that is committed, and in the files.
@@ -69,12 +92,16 @@ impl PinnedFiles {
         let cuts = vetted.map(cut).filter(|cut| !lacks.contains(&cut.shard));
         let lost = host.disk.lost_entries.iter().map(|&(id, at)| (Group::from_id(id).shard, at));
         let packs = shards.iter().map(|(id, it)| (*id, it.state().shelving().list.clone()));
+        let kept = shards.iter().map(|(id, it)| {
+            (*id, Kept { progress: it.state().progress(), from: it.state().shelving().kept_from })
+        });
         Self {
             log,
             witness,
             cuts: cuts.collect(),
             lost_entries: lost.collect(),
             packs: packs.collect(),
+            kept: kept.collect(),
         }
     }
 }
@@ -169,9 +196,7 @@ impl BackedUp {
     /// node's report. A leader that was paused and cut off reports that it serves, and its followers
     /// that they are up to date, while the others have gone on without them.
     pub fn reaches(&self, floor: Progress) -> bool {
-        // A log from another life may have any term and length.
-        let own = self.replay.reached().0.progress();
-        own >= floor && quorate_consensus::follows_in_one_life(own.term, floor.term)
+        reaches(self.replay.reached().0.progress(), floor)
             || planted!("backup-from-a-lagging-replica")
     }
 

@@ -140,7 +140,7 @@ fn a_restore_of_the_last_release_counts_only_whole_and_only_once() {
     }
     let stand_in = || {
         let mut known = home.known();
-        known.disk.is_stand_in = true;
+        (known.disk.is_stand_in, known.disk.founded_here) = (true, vec![true]);
         known
     };
     let verdict =

@@ -123,7 +123,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             Ok(())
         }
         Command::Prune { at, backup, delete } => {
-            let fleet = delete.then(|| session.client()).transpose()?;
+            let fleet = if delete { Some((session.cluster()?, session.client()?)) } else { None };
             let found = prune_shelf(&ShelfFile::load(&at.shelf)?, &backup, fleet).await?;
             session.print(&found, || {
                 let packs =

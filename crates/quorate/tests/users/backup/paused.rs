@@ -2,6 +2,10 @@
 
 use super::{Stopper, UNPINNED, close_proving};
 use crate::desk::{ONE_NODE, treasury};
+use quorate_protocol::checked;
+use serde_json::Value;
+use std::net::SocketAddr;
+use tokio::net::TcpSocket;
 
 #[test]
 fn proving_does_not_close_beside_a_fleet_that_is_only_paused() {
@@ -22,4 +26,23 @@ fn proving_does_not_close_beside_a_fleet_that_is_only_paused() {
         assert!(code != 0 && said.contains("may only be paused"), "{code}: {said}");
     }
     close_proving(&desk, "restored");
+}
+
+/// The listener stands for a paused node whose queue is full. Its kernel drops each further call.
+#[test]
+#[should_panic(expected = "open bug Y146")]
+fn proving_does_not_close_beside_a_paused_node_whose_queue_of_calls_is_full() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate fleet backup --out backup --timeout 60s && quorate cluster down --dir net");
+    let manifest = checked::open::<Value>(&desk.read("backup/backup.json")).unwrap().value;
+    let address = manifest["network"]["nodes"][0]["peer_address"].as_str().unwrap();
+    let address: SocketAddr = address.parse().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (_entered, socket) = (runtime.enter(), TcpSocket::new_v4().unwrap());
+    socket.set_reuseaddr(true).and_then(|()| socket.bind(address)).unwrap();
+    let _listener = socket.listen(0).unwrap();
+    let _queued = std::net::TcpStream::connect(address).unwrap();
+    let (code, said) =
+        desk.run("quorate cluster restore --from backup --dir closed --close-proving");
+    assert!(code != 0, "open bug Y146: {said}");
 }

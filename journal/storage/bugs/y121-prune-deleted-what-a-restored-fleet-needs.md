@@ -1,4 +1,4 @@
-# Prune deleted packs that a restored fleet needed
+# Y121: prune deleted packs that a restored fleet needed
 
 **Found by** a model, testing the operator's tools (3 runs of 3). A short retention was ordered by mistake, and undone by restoring an earlier backup. The oldest backup that was still kept was then one of the lost fleet. Pruning by it deleted 11 packs, and 20 of 20 certificates read `interrupted`.
 
@@ -10,4 +10,4 @@ The report would have compared each shard's first needed entry with the live one
 
 **Test.** `old_certificates_come_from_two_directories` prunes against a restored fleet.
 
-**Cost.** Deleting now needs the fleet, and a backup from after its last restore. A rollback of every disk that undoes no order is not seen. The fleet's retention is then only as much behind the backup's as the rollback was long.
+**Cost.** Deleting now needs the fleet, and a backup from after its last restore. A rollback of every disk that undoes no order was not seen. That was thought harmless, and it was not: see [Y144](y144-prune-after-a-rollback.md).
