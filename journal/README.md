@@ -10,6 +10,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A revoked key's approval waits for the deadline](rules/deferred-votes.md): From level 8 such a vote is logged, but counted only if the decision would otherwise expire. To every client the network seems to have delayed it, so P4 keeps its words (T14).
 - [Passkeys, wallets and batches: an envelope inside the signature](rules/envelopes.md): A signature is 64 bytes and then an optional envelope. `PublicKey::verify` judges all of it from the key and the message alone, so no request, layout or caller gained a field.
 - [A true signature behind a forged one](rules/forged-votes.md): A true signature behind a forged one.
+- [How a lock's clock judges the fleet](rules/judging-the-fleet-apart.md): A moment counts if the shard answers within a second, and the fleet is heard within a second. How long a read or a gate takes no longer matters.
 - [No key leaves in a freeze without being revoked](rules/leavers.md): Payers always hold for a key that left in a freeze, and level 8 refuses such a rotation. `--routine` is gone (T1).
 - [A loss stands as a report](rules/lost-reports.md): After a restore, the service refuses each committee's next thaw until a quorum signs a pardon of `lost`.
 - [Named rules: clauses in the epoch, chosen at the open](rules/named-rules.md): An epoch has a threshold or named rules. A decision names one, a single `Jury` counts it everywhere, and a decision without a rule has no more bytes than before.
@@ -82,6 +83,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [S8: Under a full list, a revoked key could be seated again](rules/bugs/s8-a-full-list-lets-a-key-return.md)
 - [Y3: a time lock ran out while every veto failed](rules/bugs/y3-a-lock-ran-while-nothing-was-answered.md)
 - [Y13: A reference with an unseen character was paid twice](rules/bugs/y13-a-reference-with-an-unseen-character.md)
+- [Y163: a time lock beats a veto while the links flap](rules/bugs/y163-a-lock-beats-a-veto-under-flapping-cuts.md): Open, and a regression from 0.10.0. The lock counts the last second of every cut, so short cuts add up. It breaks promise L.
+- [Z55: a deferred vote is misdated, and an old winner reads `interrupted`](rules/bugs/z55-a-misdated-vote-and-a-forgotten-winner.md): Fixed. An audit dated a decision too early if a deferred vote approved it. After a shard's loss, only the last 64 winners were found.
+- [Z72: across regions, neighbours' rotations stopped a time lock](rules/bugs/z72-neighbours-rotations-stop-a-time-lock.md)
 
 ## Consensus and rollbacks
 
@@ -135,6 +139,10 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M104: a kept replica that lags costs the decisions from before the fork](consensus/bugs/m104-a-lagging-kept-replica-costs-the-past.md)
 - [N9: a shard was handed to a replica that could not win](consensus/bugs/n9-handover-to-a-loser.md)
 - [Y1: Two timelines used the same terms, and replicas diverged](consensus/bugs/y1-terms-repeat.md)
+- [Y101: one disk of a copy wins each shard on which the original did not rotate](consensus/bugs/y101-a-copy-wins-a-quiet-shard.md): Open. Forks are judged for each shard's ledger alone, so an epoch on one shard protects no other.
+- [Y102: an abandoned write-off enters the fleet through an empty disk](consensus/bugs/y102-an-abandoned-write-off-enters-through-an-empty-disk.md): Open. A node on an empty disk learns the order from an abandoned disk, and passes it on as news.
+- [Y104: several disks with an abandoned write-off hang the fleet](consensus/bugs/y104-abandoned-disks-hang-the-fleet.md): Open. No node stops, the status shows no fork, and the advice is wrong.
+- [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. Neither is traced.
 
 ## The fleet
 
@@ -274,6 +282,17 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Q4: Deleting `data/blank` did nothing on a node that had not met its peers](fleet/bugs/q4-blank-comes-back.md)
 - [R12: A reinstalled node of a restored fleet dialled the lost fleet](fleet/bugs/r12-a-reinstalled-node-dials-the-lost-fleet.md)
 - [Y4: stand-ins gave a zone most of a shard](fleet/bugs/y4-stand-ins-crowd-a-zone.md)
+- [Y103: with the first leading zone dead, every tick waited for its wave's second try](fleet/bugs/y103-a-climb-into-a-dead-zone.md)
+- [Y145: a restore by 0.10.0 did not serve if most nodes had no replica](fleet/bugs/y145-an-old-restore-without-logs-never-served.md)
+- [Y146: proving closes beside a paused node whose queue of calls is full](fleet/bugs/y146-a-paused-node-with-a-full-queue.md)
+- [Z33: a restored fleet could start empty and healthy](fleet/bugs/z33-a-restored-directory-was-marked-new.md)
+- [Z34: a restore refused a true chain](fleet/bugs/z34-a-restore-refused-a-true-chain.md)
+- [Z35: an old copy passed for the disk, and undid a revocation](fleet/bugs/z35-an-old-copy-passed-for-the-disk.md)
+- [Z38: proving closed beside a paused fleet](fleet/bugs/z38-proving-closed-beside-a-paused-fleet.md)
+- [Z70 and K97: the operator's tools counted witnesses that do not count](fleet/bugs/z70-the-tools-counted-witnesses-that-do-not-count.md)
+- [Z71: the migration's review named no held committee, and the way back to 0.7.0 did not work](fleet/bugs/z71-the-review-named-no-held-committee.md)
+- [Z73: lists and foundings stop with the leading zone](fleet/bugs/z73-lists-stop-with-the-leading-zone.md): Open. Each node must find every node of the dead zone dead before a read of the witnesses passes it.
+- [Z74: a power cut just after `fleet add` stops every shard (open)](fleet/bugs/z74-a-power-cut-after-a-growth.md)
 
 ## Storage and backups
 
@@ -290,6 +309,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Going back from an upgrade is a restore](storage/going-back.md): The way back is the old release's restore of its own backup, with the hold and the proofs of any restore, and never copies of the data directories (Y6).
 - [Hashing the opens](storage/hashing-the-opens.md): From level 8 a list believes its bookmark's date only as far as a hash proves that the reader had the same opens. That ends D2.
 - [Entries with no good copy](storage/holes.md): Entries and outcomes with no good copy.
+- [A base with no state](storage/hollow-bases.md)
 - [Labelling the segments of earlier releases](storage/labelling-old-segments.md): The scrubber has each segment without labels compacted with all its entries kept, which closes B13 with no peer and no stored progress. B23 was to be closed by the same pass, but needs another, which the audit now is.
 - [The log](storage/log.md): Our own log, with one sync for all shards and one manifest.
 - [The archive is read by parts](storage/parts.md): The archive reads the same after a repair or a copy.
@@ -400,6 +420,20 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [R10: A proved chain lifted the hold on a fleet that 0.3.0 restored](storage/bugs/r10-a-proof-lifts-a-hold.md)
 - [V10: a history was called lost while a node that had left still held it](storage/bugs/v10-a-history-on-a-node-that-had-left.md): Wiped voters got their checkpoint from a former replica, and never asked it for the history before that.
 - [X8: A directory's lock could outlive its handle, and fail a test](storage/bugs/x8-lock-outlives-its-handle.md)
+- [Y105: comparing old entries floods slow disks](storage/bugs/y105-comparing-old-entries-floods-slow-disks.md): Open. After a migration from 0.8.0, one old certificate costs each peer thousands of reads.
+- [Y121: prune deleted packs that a restored fleet needed](storage/bugs/y121-prune-deleted-what-a-restored-fleet-needs.md)
+- [Y122: a revived or added machine gets no shelf, and leads all the same](storage/bugs/y122-a-new-machine-gets-no-shelf.md): Open. Its shards' old certificates answer `busy` for as long as it leads.
+- [Y123: a closed replica believes a foreign entry, and approvals are lost](storage/bugs/y123-a-closed-replica-believes-a-foreign-entry.md): Open. A replica that has lost its checkpoints takes a lagging peer's "cannot tell" for an answer.
+- [Y141 and Y142: one unreadable object stopped the dropping and the filling](storage/bugs/y141-an-unreadable-object-stopped-the-shelf.md)
+- [Y143: a repeated backup waited a minute a pack for a hanging store](storage/bugs/y143-a-backup-waited-for-a-hanging-store.md)
+- [Y144: prune deleted what a fleet kept after a rollback](storage/bugs/y144-prune-after-a-rollback.md)
+- [Z30: A damaged base made a node drop its whole archive](storage/bugs/z30-a-damaged-base-dropped-the-archive.md)
+- [Z31: a backup deleted the last copy of what the shelf had lost](storage/bugs/z31-a-backup-deleted-the-last-copy.md)
+- [Z31, first half: Nodes dropped entries that both stores had lost](storage/bugs/z31-nodes-dropped-what-both-stores-had-lost.md)
+- [Z32: a repeated backup succeeded over rot](storage/bugs/z32-a-repeated-backup-succeeded-over-rot.md)
+- [Z36: Whole certificates on a sound shelf could not be had](storage/bugs/z36-whole-certificates-that-could-not-be-had.md)
+- [Z37: Commands and the status said more than they had checked](storage/bugs/z37-commands-said-more-than-they-had-checked.md)
+- [Z39, Z40 and Z41: The shelf freed no disk, or fell behind unnoticed](storage/bugs/z39-the-shelf-freed-no-disk.md)
 
 ## Serving clients
 
@@ -407,6 +441,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A ceiling on opens](serving/a-ceiling-on-opens.md): A node admits opens against the votes that they will bring. That worked only once no detour or handover brought a full node the votes of others.
 - [A stall is no overload](serving/a-stall-is-no-overload.md): The ceiling on opens took a stall or a crowded machine for an overload, and on such a machine an overload never ended. A node now learns how long it waits when calm, and is as patient as that calls for.
 - [Charging bytes before they are decoded](serving/charging-bytes.md): A connection's buffers, lists and time are charged before decoding.
+- [Charging reads of the ledgers](serving/charging-reads-of-the-ledgers.md)
 - [Clients that hold a resource and do nothing](serving/dawdlers.md): Whoever has held a resource idle for longest gives way.
 - [The id of a server-sent event](serving/event-ids.md): Short ids that survive failures.
 - [Why a flood of foundings stopped other tenants](serving/floods-of-foundings.md): A front checked foundings without any bound, and on a crowded machine it made a modest tenant sit out turns for having waited for a core. Both are mended, but the gain in waits is not clear of the noise.
@@ -477,6 +512,12 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [W7: an inbox stream omits an alarm](serving/bugs/w7-an-inbox-omits-an-alarm.md)
 - [Y14: A comment in the token file was a token](serving/bugs/y14-a-comment-was-a-token.md)
 - [Y17: A credential for `treasury` also read `treasury2`](serving/bugs/y17-a-scope-covered-its-neighbours.md)
+- [Y161: honest payers use up the pace of the ledgers' reads](serving/bugs/y161-paced-reads-fail-while-a-shard-is-down.md): Open, and a regression from 0.10.0. While a shard is down, a hundred payers of one credential make its other reads `busy`.
+- [Y162: attestations that wait for a down shard fill a node](serving/bugs/y162-attested-decisions-fill-a-node.md): Open. Sixteen attestations of 32 decisions make a node of 1 GiB refuse that credential's opens on sound shards.
+- [Z7: A thief with the backend's token kept out every stop](serving/bugs/z07-a-thief-kept-out-every-stop.md)
+- [Z56: One tenant stopped every node by reading a founding](serving/bugs/z56-reads-of-a-founding-stopped-every-node.md)
+- [Z57: Attestations of a down shard took a node past its memory, and stalled the sound shards](serving/bugs/z57-attestations-of-a-down-shard.md)
+- [Z75: an idle node with a fast clock refuses opens](serving/bugs/z75-a-fast-clock-refuses-opens.md): Open. The ceiling on opens calls an open late by that node's clock alone.
 
 ## Clients and the command line
 
@@ -498,6 +539,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A client says that it understands holds](clients/old-payers.md): While a hold stands that no epoch shows, a node gives an approval's proof only to a client that sends `quorate-understands: holds`. It refuses nothing else (M32, M36).
 - [What old programs still cost](clients/old-programs.md): A node cannot tell a client of 0.3.0 from one of 0.7.0, so the fence that keeps the first from paying a thief stays.
 - [One answer for a held approval, and reports beside a vote](clients/one-answer-for-a-held-approval.md): The client core's `Held` gives the cause and the remedy on every surface, and reviews warn of reports of theft (V4, V6). The page no longer breaks a row inside an amount (V7).
+- [One launch for every program](clients/one-launch.md): A daemon's child closes the daemon's files first, and the program's own process makes the last check just before its exec. That ends three hangs (Z58) and a payment after a freeze (Z52).
 - [One signed read clears only the approvals that are handed over together](clients/one-read-for-a-batch.md): A feed that gives one approval at a time cannot pass one round trip for each without breaking promise S, so it stays near 1,300 a second. Rust can now ask for a batch, as Python and TypeScript could, and then clears over 10,000 a second. TypeScript's bulk opens cost 18% less CPU.
 - [One rule for paying after a thaw](clients/one-rule-for-a-thaw.md): The executor and the libraries keep their own queues, and ask one function whether a payment may start.
 - [One runner for every program of a user's](clients/one-runner-of-programs.md)
@@ -746,11 +788,57 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y16: A token went out in clear text](clients/bugs/y16-a-token-went-out-in-clear-text.md)
 - [Y19: The console denied proposals, and showed a held approval as plain](clients/bugs/y19-the-console-denied-proposals.md)
 - [Y34: a drill that went live, and an executor that paid nothing](clients/bugs/y34-two-silent-mistakes.md)
+- [Y111: payers go on paying after the fleet has resumed with its memory](clients/bugs/y111-payers-pay-on-after-a-resume.md): Open. A payer learns of a loss by the generation, which such a resume keeps.
+- [Y112: a vetoed takeover waits again, and a webhook's receiver does not hear of it](clients/bugs/y112-a-vetoed-takeover-waits-again-unheard.md): Open. After a fleet resumes with its memory, the repeated alarm has the id of the first, and no gap is told.
+- [Y113: a signer's single run still floods its link, after small decisions](clients/bugs/y113-a-single-run-floods-its-link-after-small-decisions.md): Open. Each fetch earns a place whatever its size, and a run tries each decision only once.
+- [Y114: a silent shard held up a signer's single run](clients/bugs/y114-a-silent-shard-held-up-a-single-run.md): The cure of V23 let one shard take all the places for fetches. No release had this bug.
+- [Z1: A stopped decision was paid on the receipt of a node that had left](clients/bugs/z1-a-departed-nodes-receipt-was-paid.md)
+- [Z50: an edited export is called complete, though it lacks an approval](clients/bugs/z50-an-edited-export-lacks-an-approval.md): Fixed for a minority of wrong clocks. A list that was signed under one fast clock, beside one dead node, vouched for a time that had yet to come. It now signs the time of the log.
+- [Z51: an open that was called refused runs later](clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md): Open. A client takes its first attempt for the only copy, though a balancer may have repeated it.
+- [Z52: a payment began 3 s after a freeze](clients/bugs/z52-a-payment-after-a-stalled-volume.md): The volume of the executor's state stalled in the middle of a launch, after the permit's last check.
+- [Z53: a balancer hides an approval, and a payer of 0.9.0 pays a key that left](clients/bugs/z53-a-hidden-approval-and-an-old-payer.md): Open. The feed's pages are not signed, and a committee that is stamped at level 7 misleads the payers of 0.9.0.
+- [Z54: the page took a failed read for an empty list](clients/bugs/z54-the-page-took-a-failed-read-for-an-empty-list.md)
+- [Z58: the executor hung for good, in three ways](clients/bugs/z58-the-executor-hung-for-good.md): A launch could block the daemon's thread for ever, and not even SIGTERM ended it. Signers and watches had the same launch.
+- [Z59: a signer's backlog lets another committee's decisions expire](clients/bugs/z59-a-backlog-expires-other-decisions.md): Open. A decision that has become late waits behind the timely ones of every committee. This is a regression of 0.10.0.
+- [Z60: a bulk feed stalls behind nginx, and clients leave their balancer](clients/bugs/z60-two-stalls-behind-a-balancer.md): Open. An attestation of 200 long names is too long a request for nginx. A client drops its balancer's address together with the nodes that had it.
+- [Z61: links and words of the page and the console mislead](clients/bugs/z61-the-page-and-the-console-mislead.md): Mended in part. The console still shows a change of policy as two hashes, and the page lacks some words.
 
 ## Paying from vaults
 
+- [The Ethereum node is many nodes](payments/a-hostile-ethereum-node.md): Two answers are joined only through a block's hash. What cannot be joined is `unknown`, or is asked again.
 - [The gate](payments/the-gate.md): One program holds the asset keys, votes last and keeps the only record of limits. A mark in the token shows up an old copy of that record.
 - [The relay keeps no file](payments/the-relay.md): The gate's record says what is owed, and an account's nonce says what is mined. So the relay is a loop of its own, and not a program under `quorate executor`.
+- [What the gate trusts](payments/what-the-gate-trusts.md): The gate acts only on what one signed read shows, in the generation that the open names. It infers nothing from dates, from its clock at a start, or from the shape of a rule.
+
+### Bugs
+
+- [Y134: A plain payment read `unknown` as it was mined](payments/bugs/y134-a-plain-payment-read-unknown.md)
+- [Y135: A stop during the gate's restart waited 30 s](payments/bugs/y135-a-stop-during-the-gates-restart.md)
+- [Y136: A relay that started without Ethereum carried nothing](payments/bugs/y136-a-relay-that-started-without-ethereum.md)
+- [Y137: A new record was never taught the roster](payments/bugs/y137-a-new-record-was-never-taught-the-roster.md)
+- [Y155: a series of exports counts the voucher of a revoked gate's key](payments/bugs/y155-a-series-of-exports-across-a-revoked-gate-key.md): Open. What `verify` counts depends on the order of the files. It is a way round the fix of Z13.
+- [Y156: a rotation swaps the gate for another member, and no review warns](payments/bugs/y156-the-gate-is-swapped-for-a-person.md): Open. It is a way round the fix of Z11.
+- [Y157: two rotations take the gate out of a tier, and the second has no warning](payments/bugs/y157-the-gate-is-dropped-in-two-steps.md): Open. It is a way round the fix of Z11.
+- [Z1: The gate paid a stopped transfer on a departed node's receipt](payments/bugs/z1-the-gate-paid-a-stopped-transfer.md)
+- [Z2: An interrupted `add` left an address that could not pay, or stopped the gate](payments/bugs/z2-an-interrupted-add.md)
+- [Z3: the advice for a hold paid twice](payments/bugs/z3-the-advice-for-a-hold-paid-twice.md)
+- [Z4: A paid reference got a verified `never`](payments/bugs/z4-a-paid-reference-was-vouched-never-paid.md)
+- [Z5: The manual's steps after a restore and a lost record paid twice](payments/bugs/z5-a-restore-and-a-lost-record-paid-twice.md)
+- [Z5: two gates pay one reference twice](payments/bugs/z5-two-gates-pay-twice.md): Open. Each gate keeps its own record, and the service cannot tell two gates with one member's key apart.
+- [Z6: A paid transfer read `failed`, and an unpaid or short one `paid`](payments/bugs/z6-wrong-answers-about-a-payment.md)
+- [Z8: A tier's wait was skipped](payments/bugs/z8-a-tiers-wait-was-skipped.md)
+- [Z9: A wrong clock at the gate's start freed a limit, or paid late](payments/bugs/z9-a-wrong-clock-at-the-gates-start.md)
+- [Z10: An idle gate learned of no epoch and no stop](payments/bugs/z10-an-idle-gate-learned-nothing.md)
+- [Z11: a review named the wrong payee, and a rotation dropped the gate](payments/bugs/z11-a-review-named-the-wrong-payee.md)
+- [Z12 and K76: A transaction with too little gas, or a low tip at the cap, blocked its vault](payments/bugs/z12-a-nonce-that-no-vote-could-free.md)
+- [Z13: monthly exports did not reconcile](payments/bugs/z13-monthly-exports-did-not-reconcile.md)
+- [Z14: A rollup's fee passed `max_fee`, and unfunded transfers were signed](payments/bugs/z14-offers-that-the-vault-could-not-pay.md)
+- [Z15: Large opens stopped a vault, a slow Ethereum node stretched waits, and a rate limit starved all vaults](payments/bugs/z15-one-round-shared-every-failure.md)
+- [Z16: A stale PIN locked the token](payments/bugs/z16-a-stale-pin-locked-the-token.md)
+- [Z16: The gate refused every node of a restored fleet](payments/bugs/z16-the-gate-refused-a-restored-fleet.md)
+- [Z17: Transfers were stranded by a new key, an edited policy or a long wait](payments/bugs/z17-transfers-were-stranded.md)
+- [Z18: A pruned Ethereum node silenced the relay, and a lagging one raised false alarms](payments/bugs/z18-pruning-silenced-the-log-and-lag-raised-alarms.md)
+- [Z19 and K101: wrong exit codes and messages around payments](payments/bugs/z19-wrong-exit-codes-and-messages.md)
 
 ## Speed
 
@@ -795,6 +883,14 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Where the time goes](speed/where-the-time-goes.md): With 3,000 nodes at the peak, a write takes five times what the hardware needs and the nodes use 31 times the CPU. Nearly two thirds of that CPU is witnessing, the machines mostly wait, and the last ones are those whose hosts withheld their cores.
 - [Signers and an executor at the peak](speed/whole-job.md): What the whole job costs beyond the votes, and how one executor came to keep up.
 - [What witnessing costs](speed/witness-cost.md): The price of witnessing a rotation before it is reported.
+
+### Bugs
+
+- [Z80: nearly every expiry makes every node sync](speed/bugs/z80-every-expiry-makes-every-node-sync.md): Open. A lease of one second seldom covers a shard's next expiry. At the peak, nodes with no replica took 67 of 98 cores.
+- [Z81: leaders hand over where all machines fare alike](speed/bugs/z81-leaders-hand-over-by-noise.md): Open. A pressed leader picks whichever follower looks best at that instant.
+- [Z82: a request stays with a dead replica](speed/bugs/z82-a-request-stays-with-a-dead-replica.md): Open. A request that has moved twice stays with its third node, even if that is silent.
+- [Z83: 3,000 nodes carry less than 300 on the same machines](speed/bugs/z83-three-thousand-nodes-carry-less.md): Open. At twice the peak they held requests for 48 s, and a storm made 99,790 decisions expire.
+- [Z84: after a power cut, 3,000 nodes are ready only after 17 s](speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md): Open. A booting witness sleeps between passes for a millisecond per ten nodes. That explains about 6 s.
 
 ## Checking
 
