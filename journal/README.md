@@ -919,7 +919,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Hostile rounds: retention, locks, the feed, restores and references](testing/hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
 - [The known issues, by id](testing/known-issues-by-id.md): The manual lists open bugs by symptom and names no ids. This table leads from the id that a test or a journal entry uses to its row.
 - [Checking losses and safe defaults from outside](testing/losses-from-outside.md): Real fleets went through rollbacks, forks and restores beside wrong clocks, with every kind of reader. An export and both watches had a fault each.
-- [What is open in 0.10.0](testing/open-finds.md): The suspected bugs, untried leads and missing checks that the known issues do not list.
+- [What is open in 0.11.0](testing/open-finds.md): The suspected bugs, untried leads and missing checks that the known issues do not list.
 - [The seeds that failed, and why](testing/open-seeds.md): The cause of each rare seed that failed.
 - [All planted bugs of 0.8.0, from one build](testing/planted-bugs-in-full.md)
 - [Requests at their limits](testing/requests-at-their-limits.md): Small nodes under every request at its limits.

@@ -1,4 +1,4 @@
-# What is open in 0.10.0
+# What is open in 0.11.0
 
 > The suspected bugs, untried leads and missing checks that the known issues do not list.
 
@@ -21,21 +21,19 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - After a fleet had resumed with its memory, one `executor --once` [exited with 0 and did nothing](the-last-cures-on-real-processes.md#machines-that-resume-with-their-memory-d2), where it should have told of the loss. The next run met the loss, and nothing was skipped or paid twice.
 - With a shelf and a retention, archived records that are destroyed on every replica cannot be computed again once the first pack is pruned. The shelf [misses its goals at the peak](../speed/the-shelf-at-the-peak.md), and a refill missed its own. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
 - With both stores of a shelf gone, the nodes made about 7,600 failed fetches, most likely in the 10 s of one export. In another run with large payloads, the rate fell to a fifth for 70 s, and nobody has traced why. [The trial](the-shelf-on-real-processes.md#smaller-things) has both.
-- An old copy that is unpacked over a node's data [still counts in four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk), by reading. The seeds draw only the worst overlay.
+- An old copy that is unpacked over a node's data counted in [four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk). [Z35](../fleet/bugs/z35-an-old-copy-passed-for-the-disk.md) has narrowed those, and the promises [list what is left](../../docs/promises.md#if-most-of-a-shard-is-rolled-back). The seeds draw only the worst overlay.
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.
 - In the simulator, opens with references wait for a rotation after a salvage, so a committee that cannot rotate never gets those back.
-- `close-proving` was once accepted while the whole old fleet was only paused.
 - In 2 of 56 runs, full disks took 82 s to free themselves in place of 52 s, probably by one more interval between checkpoints.
-- With every node's reads at 150 ms, 40 readers of a chain of 21 epochs [stalled its whole shard](../clients/bugs/v10-a-veto-waited-for-a-chain.md), probably by reads on the core's thread. With eight more tabs of the page over HTTP/1.1, a veto took 17 s.
+- With every node's reads at 150 ms, 40 readers of a chain of 21 epochs [stalled its whole shard](../clients/bugs/v10-a-veto-waited-for-a-chain.md), probably by reads on the core's thread. A later tester slowed only the data files, and found no stall, though only 2 of 833 reads of the chain were served. So the first trial may also have slowed the node's reads of `/proc`. With eight more tabs of the page over HTTP/1.1, a veto took 17 s.
 - In seed 2000000478, [a time lock opens later](open-seeds.md#a-late-lock-over-distant-zones) than its judge allows.
 - After all the voters are wiped, a log that is left only on a node which its shard has moved off is set aside, [unless that node wins their election](../storage/bugs/v10-a-history-on-a-node-that-had-left.md). Its decisions read `interrupted`. That is past the bounds of D, but the bytes exist, so another design could use them. After a timeline is given up such a log is used, [but for two cases that are known from reading](../consensus/the-best-last-resort.md#what-is-left).
 - Seed 603001992 once stalled past the bounds, but passes at `16625378` and two neighbours. Four older seeds with slow answers have no script: 80019051, 61000807, 73004919 and 320011776.
 - With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered, and in a third 19,625 expired. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. All were on a busy machine.
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.
-- A newcomer without `data/new` stays blank for about 1.3 s after `fleet add`. A power cut then stops every shard until `--accept-empty`. So does killing a founder early in its first start.
+- Killing a founder early in its first start once stopped every shard until `--accept-empty`. A later tester killed one founder of three at nine moments, and stopped nothing.
 - Three scripts of the simulator pass only with their own seed, and did so before foundings named a generation. Of seeds 2 to 8, `a_leader_whose_drive_fails_reads_hands_over` fails on seven, `peers_that_have_agreed_still_count_once_they_have_lost_the_entry` on five, and `so_does_one_whose_repair_waits_for_a_replica_that_is_away` on two. Nobody has traced whether the tests or the nodes are at fault.
-- The page still shows a raw message for a vote with a read-only token and for a short id, and its search matches only prefixes (V27).
-- A repeated backup does not warn if it cannot save how far it has reread.
+- The page still shows a raw message for a vote with a read-only token, and its search matches only prefixes (V27).
 - Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.
 - In a chain of three half-connected nodes, the middle one can make no fallback read (Q2). A fleet that an earlier release restored keeps the old names of its zones (A9).
 - The reports of some early testers were lost. M7 and M10 are among their finds, and nobody can now say what those were, or whether they are fixed. No tester's script for a bug whose id begins with M is kept, so only the project's own tests show those fixes.
@@ -53,18 +51,20 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 
 ## Known only from reading
 
-- A closed replica that computes a lost checkpoint again believes an entry from before 0.9.0 once [every peer has answered](../storage/comparing-old-entries.md#the-decisions-within-it), even if each lags and cannot tell. The promises except an entry that no running replica contradicts, but a lagging peer may have the true one.
 - A young shard with a retention can show a gap for the retention until it first archives something, since `KnownTrims::earlier` takes a cohort that archived nothing for one of an older format.
 - Dates still judge a rotation after a backup by a release before 0.8.0.
 - A node stays blank while any of its replicas is unsure, so one lost shard can keep it from counting for orders.
 - With any item open, the room that a checkpoint needs is now doubled, which may stall one on a disk with no spare room.
-- A restore of the same backup at other addresses is not seen when proving is closed.
 - If a thief uses up a shared token's rate, a watch whose cursor has expired gives only the alarms of open proposals.
+- Two stops may reach the gate only by the relay's [search every 30 s](../payments/bugs/y135-a-stop-during-the-gates-restart.md), so a restore in that time could lose them.
+- Four silent shards that each have a backlog [hold up a single run of a signer](../clients/bugs/y114-a-silent-shard-held-up-a-single-run.md) for one timeout.
+- A payer's `exec` comes after the last check of its permit, so it [starts late](../clients/one-launch.md) if the program, its interpreter or an entry of `PATH` lies on a stalled volume. A launch that waits for such a volume also holds up the daemon's other committees.
 - [C1, N1 to N3, P28 and Y15](../clients/payments-still-at-risk.md#limits-that-the-manual-states) are unchanged.
 
 ## Not tried
 
-- The fix of [an empty pack](the-shelf-on-real-processes.md#the-find-an-empty-pack-was-never-mended) on real processes, or against S3. Nor have real processes met a foreign entry from before 0.9.0 (B23), or has an executor's record of its tries (C7) run under a real systemd unit.
+- The fix of [an empty pack](the-shelf-on-real-processes.md#the-find-an-empty-pack-was-never-mended) on real processes, or against S3. Nor has an executor's record of its tries (C7) run under a real systemd unit.
+- No tester has run the mends of the regressions and ways round that were found in the fixes of 0.11.0: Y131 to Y137, Y141 to Y145, and Y151 to Y154. Many first fixes had such faults, so expect some here.
 - The probe, through a balancer, of an old node that is cut off but alive.
 - `--give-up-timeline` during the upgrade, a shard's loss in a partial pardon, and a power cut while the index of references is made anew.
 - No seed draws a shard with no room for proposals. M93's rule was not measured for false alarms, and the floods that found M60 were not measured again.

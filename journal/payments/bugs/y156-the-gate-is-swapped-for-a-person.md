@@ -10,7 +10,7 @@ Run `rotation propose hot --remove gate --rule 'large=2 of alice,bob,carol; 1 of
 
 **How it showed.** The rotation executed. Neither its review nor the transfer's had a warning about the gate, in 2 runs of 2. With a gate and a relay running, the approval then read `unknown`. A rotation that changes only `small` in that way is caught.
 
-**Cause.** It was not traced. The check of [Z11](z11-a-review-named-the-wrong-payee.md) takes the lone member with which every tier's rule ends for the gate, so a swap in all tiers probably passes for a new gate.
+**Cause.** By reading, the check of [Z11](z11-a-review-named-the-wrong-payee.md) takes the lone member with which every tier's rule ends for the gate, so a swap in all tiers passes for a new gate.
 
 **Cure.** None was tried.
 

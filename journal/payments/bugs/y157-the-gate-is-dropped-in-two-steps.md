@@ -11,7 +11,7 @@
 
 **How it showed.** The second rotation executed with no warning about the gate, in 2 runs of 2. Without the first step, it is caught.
 
-**Cause.** It was not traced. The check of [Z11](z11-a-review-named-the-wrong-payee.md) looks for a change of the member with which a rule ends, and a rule that is new probably has none.
+**Cause.** By reading, `displaced` and `may_unfit` in `crates/client-core/src/policies.rs` look only at the rules of the old epoch. So the check of [Z11](z11-a-review-named-the-wrong-payee.md) passes over a rule that is new.
 
 **Cure.** None was tried.
 
