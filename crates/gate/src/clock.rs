@@ -26,13 +26,16 @@ pub fn machine_clocks() -> Moment {
 
 impl Clock {
     /// It counts on from the record's count. How long the gate was down, only the time of day could say.
+    ///
+    /// Release 0.10.0 starts its count at the time of day. It would free a limit early if the charges lagged behind
+    /// that. So the count is moved up to it, together with all that it has dated, and no charge grows older.
     pub fn new(read: Box<dyn Fn() -> Moment>, record: &Record) -> Result<Self> {
-        let (start, saved_ms) = (read(), record.steady_ms()?);
-        let steady_start_ms = match planted!("gate-counts-its-downtime") {
-            false => saved_ms,
-            true => saved_ms.max(start.wall_ms),
-        };
-        Ok(Self { read, start, steady_start_ms, saved_ms })
+        let (start, before_ms) = (read(), record.steady_ms()?);
+        let saved_ms = before_ms.max(start.wall_ms);
+        if saved_ms > before_ms && !planted!("gate-counts-its-downtime") {
+            record.move_count(saved_ms - before_ms)?;
+        }
+        Ok(Self { read, start, steady_start_ms: saved_ms, saved_ms })
     }
 
     pub fn now(&self) -> Moment {

@@ -143,7 +143,23 @@ impl Record {
         self.fact("birth")?.context("the record does not say when it was made")
     }
 
-    /// The gate's count of the time that it has run, which starts at the record's birth.
+    /// Where the gate's count of time stood at the record's birth.
+    pub(crate) fn steady_birth_ms(&self) -> Result<Millis> {
+        Ok(self.fact("steady_birth_ms")?.unwrap_or(self.birth()?.at_ms))
+    }
+
+    /// Moves the count on, with all that it has dated, in a commit of its own.
+    pub(crate) fn move_count(&self, by_ms: Millis) -> Result<()> {
+        self.begin()?;
+        // SQLite checks the key row by row, so a charge must not land on one that has yet to move.
+        self.run("UPDATE charges SET steady_ms = -(steady_ms + ?)", [by_ms as i64])?;
+        self.run("UPDATE charges SET steady_ms = -steady_ms", [])?;
+        self.set_fact("steady_birth_ms", &(self.steady_birth_ms()? + by_ms))?;
+        self.set_steady_ms(self.steady_ms()? + by_ms)?;
+        self.db.execute_batch("COMMIT").context("cannot write the record")
+    }
+
+    /// The gate's count of time, which advances only while it runs.
     pub(crate) fn steady_ms(&self) -> Result<Millis> {
         Ok(self.fact("steady_ms")?.unwrap_or(self.birth()?.at_ms))
     }

@@ -22,7 +22,10 @@ use quorate_planted::planted;
 use quorate_policy::{Allowed, Policy, Transfer};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Choice, Endorsement, Id, Millis, Name, Payload, Reference, Subject, Vote};
+use quorate_protocol::{
+    Choice, Endorsement, Generation, GenerationId, Id, Millis, Name, Payload, Reference, Subject,
+    Vote,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -39,10 +42,15 @@ pub(crate) struct Promise {
     charges: Charges,
     /// The wait that it has served.
     wait_ms: Millis,
-    /// Who had approved it by then. Release 0.10.0 did not keep them.
+    /// Who had approved it when that wait began. Release 0.10.0 did not keep them.
     #[serde(default)]
     approvers: Option<Vec<PublicKey>>,
+    /// Only release 0.10.0 reads it, after an operator has gone back. It takes a wait as served only in this generation.
+    life: (Generation, Option<GenerationId>),
 }
+
+/// No shard is in it. So release 0.10.0, which cannot tell whether a wait rested on a revoked key, waits again.
+const NO_LIFE: (Generation, Option<GenerationId>) = (Generation::MAX, None);
 
 /// A verified decision, as a fresh read shows it.
 pub(crate) struct Case<'a> {
@@ -119,7 +127,7 @@ impl Gate {
             }
         }
         self.check_deadline(case, clear)?;
-        let approvers = Vec::from_iter(case.certificate.approvals.iter().map(|it| it.key));
+        let mut approvers = Vec::from_iter(case.certificate.approvals.iter().map(|it| it.key));
         let approval = as_if_approved(case, &approvers);
         let tally = approval.tally();
         require!(
@@ -136,10 +144,12 @@ impl Gate {
             .is_some_and(|it| it.wait_ms >= terms.wait_ms && it.is_backed(case, vault));
         if !has_served && terms.wait_ms > 0 && !planted!("gate-does-not-wait") {
             let vault = self.vaults.get_mut(&case.vault).expect("the case is of a vault");
+            let (waited_ms, first) = vault.wait(case.id, open.terms.deadline_ms, &approvers);
+            if !planted!("gate-takes-a-late-approver") {
+                approvers = first;
+            }
             // It was open at some moment after the nonce was drawn.
-            let waited_ms = vault
-                .waited_ms(case.id, open.terms.deadline_ms)
-                .saturating_sub(clear.age_ms(&self.context));
+            let waited_ms = waited_ms.saturating_sub(clear.age_ms(&self.context));
             if waited_ms < terms.wait_ms {
                 return Ok(Verdict::Waiting { left_ms: terms.wait_ms - waited_ms });
             }
@@ -159,6 +169,7 @@ impl Gate {
             charges,
             wait_ms,
             approvers: Some(approvers),
+            life: NO_LIFE,
         };
         if has_served {
             // Whoever has approved since was not there for the wait.

@@ -58,8 +58,15 @@ struct Calm {
     read_at_ms: Millis,
     /// How much of the stretch fresh reads have covered.
     covered_ms: Millis,
-    /// For each decision that waits, what was covered when it began to, and its deadline.
-    waits: BTreeMap<Id, (Millis, Millis)>,
+    waits: BTreeMap<Id, Wait>,
+}
+
+/// How a decision stood when it began to wait.
+struct Wait {
+    /// What the calm had covered.
+    covered_ms: Millis,
+    deadline_ms: Millis,
+    approvers: Vec<PublicKey>,
 }
 
 impl<'a> Sight<'a> {
@@ -254,16 +261,23 @@ impl Vault {
             let gap_ms = now_ms - std::mem::replace(&mut calm.read_at_ms, now_ms);
             calm.covered_ms +=
                 if planted!("gate-waits-blind") { gap_ms } else { gap_ms.min(PERMIT_MS) };
-            calm.waits.retain(|_, (_, deadline_ms)| sight.now_ms < *deadline_ms);
+            calm.waits.retain(|_, it| sight.now_ms < it.deadline_ms);
         }
         self.drop_promises(&context.record, |it| sight.now_ms >= it.deadline_ms + PROMISE_KEPT_MS)
     }
 
-    /// How long a decision has waited in the present calm. Its wait begins with the first call, whose read must
-    /// show it open, with only the gate missing.
-    pub fn waited_ms(&mut self, id: Id, deadline_ms: Millis) -> Millis {
-        self.calm.as_mut().map_or(0, |calm| {
-            calm.covered_ms - calm.waits.entry(id).or_insert((calm.covered_ms, deadline_ms)).0
+    /// How long a decision has waited in the present calm, and on whose approvals. Its wait begins with the first
+    /// call, whose read must show it open, with only the gate missing.
+    pub fn wait(
+        &mut self,
+        id: Id,
+        deadline_ms: Millis,
+        approvers: &[PublicKey],
+    ) -> (Millis, Vec<PublicKey>) {
+        self.calm.as_mut().map_or_else(Default::default, |Calm { covered_ms, waits, .. }| {
+            let new = || Wait { covered_ms: *covered_ms, deadline_ms, approvers: approvers.into() };
+            let wait = waits.entry(id).or_insert_with(new);
+            (*covered_ms - wait.covered_ms, wait.approvers.clone())
         })
     }
 

@@ -90,7 +90,7 @@ impl Charges {
                 continue;
             }
             let start_ms = now_ms.saturating_sub(limit.per_ms);
-            let is_known = !context.birth.replaces || start_ms >= context.birth.at_ms;
+            let is_known = !context.birth.replaces || start_ms >= record.steady_birth_ms()?;
             require!(
                 is_known || planted!("gate-starts-a-new-record-empty"),
                 "the gate's record is new, so it takes the limit of {} to be used up",

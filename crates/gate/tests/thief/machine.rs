@@ -159,6 +159,17 @@ impl Machine {
         self.restart(fleet);
     }
 
+    /// Reads one column of the record, as another release would.
+    pub fn peek<T: rusqlite::types::FromSql>(&mut self, fleet: &Fleet, sql: &str) -> T {
+        self.stop();
+        let value =
+            rusqlite::Connection::open(self.path("record"))
+                .unwrap()
+                .query_row(sql, [], |it| it.get(0));
+        self.restart(fleet);
+        value.unwrap()
+    }
+
     fn stop(&mut self) {
         self.gate = None;
         self.token.0.steps_left.set(None);

@@ -238,11 +238,15 @@ impl Story {
     }
 
     /// His approval as a person begins a wait, and he may keep the gate's vote. His key is then revoked, and another
-    /// person makes up for it.
+    /// person makes up for it. She may have approved already, after the wait began.
     fn revoke_in_a_wait(&mut self, vault: usize) {
         let Some(id) = self.open(vault, BACKEND, 1, (1500, ACME), None) else { return };
         self.approve_by(id, [1, self.stolen]);
         let seconds = self.rng.random_range(2..7);
+        if self.chance(2) {
+            self.serve_wait(id, 2);
+            self.approve_by(id, [2]);
+        }
         let kept = self.serve_wait(id, seconds);
         let stolen = key(self.stolen).public_key();
         self.fleet.rotate(vault, |it| revoke(it, stolen));
@@ -748,12 +752,7 @@ impl Story {
 #[test]
 fn one_fast_clock_beside_a_dead_node_only_delays_a_payment() {
     let mut it = Story::new(0);
-    let id = loop {
-        let id = it.open(0, BACKEND, 0, (100, ACME), None).unwrap();
-        if it.judge.decisions[&id].open.terms.deadline_ms > it.fleet.now() + 50_000 {
-            break id;
-        }
-    };
+    let id = it.open_lasting(0, 100);
     let vote = it.serve_wait(id, 1).unwrap();
     it.cast(vote);
     let approval = it.fetch(id).unwrap();
@@ -768,6 +767,73 @@ fn one_fast_clock_beside_a_dead_node_only_delays_a_payment() {
     it.sleep(4000);
     it.show(0, (vec![approval], Vec::new()), true);
     assert!(it.judge.is_paid(id));
+}
+
+impl Story {
+    /// A transfer in the first vault, with a minute or more to live.
+    fn open_lasting(&mut self, tier: usize, amount: u128) -> Id {
+        loop {
+            let id = self.open(0, BACKEND, tier, (amount, ACME), None).unwrap();
+            if self.judge.decisions[&id].open.terms.deadline_ms > self.fleet.now() + 50_000 {
+                return id;
+            }
+        }
+    }
+
+    /// Casts the gate's vote, and shows it the approval after `meanwhile`.
+    fn vote_and_pay(&mut self, id: Id, meanwhile: impl FnOnce(&mut Self)) -> Vec<Verdict> {
+        let vote = self.serve_wait(id, 9).unwrap();
+        self.cast(vote);
+        meanwhile(self);
+        let approval = Vec::from_iter(self.fetch(id));
+        self.show(0, (approval, Vec::new()), true)
+    }
+}
+
+#[test]
+fn only_those_on_whom_a_wait_began_back_it() {
+    for (revoked, is_paid) in [(3, false), (2, true)] {
+        let mut it = Story::new(0);
+        let id = it.open_lasting(1, 1500);
+        it.approve_by(id, [1, 3]);
+        assert!(it.serve_wait(id, 2).is_none());
+        it.approve_by(id, [2]);
+        let verdicts = it.vote_and_pay(id, |it| {
+            it.fleet.rotate(0, |config| revoke(config, key(revoked).public_key()));
+        });
+        assert!(matches!(verdicts[..], [Verdict::Sealed(_)]), "{verdicts:?}");
+        assert_eq!(it.judge.is_paid(id), is_paid, "{verdicts:?}");
+    }
+}
+
+#[test]
+fn release_0_10_0_reads_a_promise_and_waits_for_it_again() {
+    #[derive(serde::Deserialize)]
+    struct Promise {
+        life: (Generation, Option<GenerationId>),
+    }
+    let mut it = Story::new(0);
+    let id = it.open_lasting(1, 1500);
+    it.approve_by(id, [1, 2]);
+    it.serve_wait(id, 9).unwrap();
+    let json: String = it.machine.peek(&it.fleet, "SELECT json FROM promises");
+    let Promise { life } = serde_json::from_str(&json).unwrap();
+    let terms = &it.judge.decisions[&id].open.terms;
+    assert_ne!(life, (terms.generation, terms.generation_id));
+}
+
+/// That release ends its windows at the time of day.
+#[test]
+fn release_0_10_0_finds_a_charge_in_its_window_after_the_gate_was_down() {
+    let mut it = Story::new(0);
+    for _ in 0..2 {
+        it.fleet.script.world.sleep(2 * WINDOW_MS);
+        it.machine.restart(&it.fleet);
+        let (id, before_ms) = (it.open_lasting(0, 100), it.machine.time_of_day(&it.fleet));
+        it.vote_and_pay(id, |_| ());
+        let newest: i64 = it.machine.peek(&it.fleet, "SELECT max(steady_ms) FROM charges");
+        assert!(newest >= before_ms as i64, "it is dated {} ms early", before_ms as i64 - newest);
+    }
 }
 
 /// The spare key takes the seat.
