@@ -80,6 +80,16 @@ pub struct Offer {
     pub fees: Bid,
     /// The account's next nonce. Only a gate that has replaced a lost record reads it, and only once.
     pub nonce: u64,
+    /// The relay has set funds aside for every payment below this nonce. The gate refuses the offer if it had signed
+    /// a later one before the request came, since another relay may have spent the same funds on that.
+    pub next_nonce: u64,
+}
+
+impl Offer {
+    /// Keeps it good after an offer that was made together with it has been paid, for which funds were set aside too.
+    pub fn count(&mut self, payment: &Payment) {
+        self.next_nonce += u64::from(payment.nonce == self.next_nonce);
+    }
 }
 
 /// The prices that the relay asks for.

@@ -7,9 +7,11 @@ use anyhow::{Context as _, Result, ensure};
 use quorate_client_core::{Challenge, Fleet, Moment, Roster};
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_gate_api::{
-    Account, Act, Answer, Birth, Fate, MAX_BATCH, Overview, Owed, Reply, Request, Standing, Verdict,
+    Account, Act, Answer, Birth, Fate, MAX_BATCH, Offer, Overview, Owed, Reply, Request, Standing,
+    Verdict,
 };
 use quorate_keys::Signer;
+use quorate_planted::planted;
 use quorate_protocol::Name;
 use quorate_protocol::proof::Trust;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -177,7 +179,13 @@ impl Gate {
         let sight = Sight::of(&attested, &vault.key, &clear);
         sight.iter().try_for_each(|it| vault.note(*it, context))?;
         let mut verdicts = Vec::new();
-        for (certificate, offer) in decisions {
+        // The offers of one request are made together, so none of them makes another stale.
+        let current = |(certificate, offer)| {
+            Ok((certificate, survivable(unless_stale(offer, vault, context))?))
+        };
+        for (certificate, offer) in
+            decisions.into_iter().map(current).collect::<Result<Vec<_>>>()?
+        {
             let verdict =
                 sight.map_err(refused).and_then(|it| self.decide(name, certificate, offer, it));
             verdicts.push(survivable(verdict)?);
@@ -204,6 +212,21 @@ impl Gate {
 
 fn find(vaults: &mut BTreeMap<Name, Vault>, name: Name) -> Result<&mut Vault, Stop> {
     vaults.get_mut(&name).ok_or_else(|| refused(format!("the gate has no asset key for {name}")))
+}
+
+fn unless_stale(
+    offer: Option<Offer>,
+    vault: &Vault,
+    context: &Context,
+) -> Result<Option<Offer>, Stop> {
+    if let Some(Offer { chain, next_nonce, .. }) = offer {
+        require!(
+            context.record.next_nonce(vault.key.genesis, chain)? <= Some(next_nonce)
+                || planted!("gate-takes-a-stale-offer"),
+            "the gate has signed another payment since the relay counted the funds"
+        );
+    }
+    Ok(offer)
 }
 
 fn standing(vault: &Vault, chain: u64, context: &Context) -> Result<Standing> {

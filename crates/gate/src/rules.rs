@@ -76,7 +76,7 @@ impl Gate {
         &mut self,
         vault: Name,
         certificate: Certificate,
-        offer: Option<Offer>,
+        offer: Result<Option<Offer>, String>,
         sight: Sight,
     ) -> Result<Verdict, Stop> {
         let certificate = self.vaults[&vault].verify(certificate, sight, &self.context)?;
@@ -190,7 +190,7 @@ impl Gate {
         &mut self,
         case: &Case,
         reference: &Reference,
-        offer: Option<Offer>,
+        offer: Result<Option<Offer>, String>,
     ) -> Result<Verdict, Stop> {
         let (vault, clear) =
             (&self.vaults[&case.vault], case.sight.clear.clone().map_err(refused)?);
@@ -207,7 +207,7 @@ impl Gate {
             terms.policies.iter().try_for_each(|it| terms.charges.check(it, &[], &self.context))?;
         }
         let (cost, chain) = (terms.cost, terms.cost.movement.chain);
-        let offer = offer.filter(|it| it.chain == chain);
+        let offer = offer.map_err(refused)?.filter(|it| it.chain == chain);
         let offer = offer.ok_or_else(|| {
             refused(format!("the relay has not offered to send it on chain {chain}"))
         })?;

@@ -106,7 +106,7 @@ impl Decider {
             offers = self.ask_for_offers(&certificates, &owed).await?;
         }
         for batch in by_bytes(certificates)? {
-            match self.show(batch, &offers).await {
+            match self.show(batch, &mut offers).await {
                 Ok(true) => pace = Pace::AtOnce,
                 Ok(false) => {}
                 Err(why) => outcome = Err(why),
@@ -132,7 +132,7 @@ impl Decider {
     }
 
     /// Shows the gate some decisions, and casts its votes. Returns whether one was counted.
-    async fn show(&mut self, certificates: Vec<Certificate>, offers: &Offers) -> Result<bool> {
+    async fn show(&mut self, certificates: Vec<Certificate>, offers: &mut Offers) -> Result<bool> {
         let lane = self.lane.clone();
         let facts = Vec::from_iter(certificates.iter().map(|it| (it.open.body.id(), it.outcome)));
         let offer = |(id, _): &(Id, _)| offers.get(id).and_then(|it| it.as_ref().ok().copied());
@@ -144,6 +144,12 @@ impl Decider {
         }
         let (mut votes, mut has_voted) = (Vec::new(), false);
         for ((id, outcome), verdict) in facts.into_iter().zip(verdicts?) {
+            if let Verdict::Sealed(fate) = &verdict
+                && let Fate::Signed(payment) = &**fate
+                && offers.get(&payment.id).is_some_and(Result::is_ok)
+            {
+                offers.values_mut().flatten().for_each(|it| it.count(payment));
+            }
             votes.extend(self.take(id, outcome, verdict, offers.get(&id)));
         }
         let cast = join_all(votes.iter().map(|vote| lane.relay.client.vote(vote.clone()))).await;

@@ -18,6 +18,8 @@ struct Purse {
     address: Address,
     market: Market,
     nonce: u64,
+    /// It has taken off every payment below this nonce.
+    next_nonce: u64,
     left: BTreeMap<Option<Address>, Result<Units, String>>,
 }
 
@@ -59,11 +61,10 @@ impl Purse {
             };
         }
         let mut purse = purse?;
-        let mut from = purse.nonce;
-        while let page = books.payments(from).await?
+        while let page = books.payments(purse.next_nonce).await?
             && let Some(last) = page.last()
         {
-            from = last.nonce + 1;
+            purse.next_nonce = last.nonce + 1;
             page.iter().for_each(|it| purse.take(it.cost));
         }
         Ok(purse)
@@ -82,7 +83,7 @@ impl Purse {
             let balance = ethereum.balance(address, token, Some(block)).await;
             left.insert(token, balance.map_err(|why| format!("{why:#}")));
         }
-        Ok(Self { address, market, nonce, left })
+        Ok(Self { address, market, nonce, next_nonce: nonce, left })
     }
 
     fn known(&self) -> usize {
@@ -102,7 +103,12 @@ impl Purse {
             ensure!(takes(cost, token) <= left, "the account {address} has too little of {asset}");
         }
         self.take(cost);
-        Ok(Offer { chain: cost.movement.chain, fees: self.market.bid(), nonce: self.nonce })
+        Ok(Offer {
+            chain: cost.movement.chain,
+            fees: self.market.bid(),
+            nonce: self.nonce,
+            next_nonce: self.next_nonce,
+        })
     }
 
     fn take(&mut self, cost: Cost) {

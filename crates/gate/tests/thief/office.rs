@@ -90,7 +90,7 @@ impl Office {
     }
 
     /// Has the gate sign an offer. Some block must show that the account can pay it after all before it.
-    pub fn pay(&mut self, vault: usize, id: Id, offer: Offer) {
+    pub fn pay(&mut self, vault: usize, id: Id, offer: Offer) -> Payment {
         let verdicts = self.act(vault, vec![(id, Some(offer))], Vec::new());
         assert!(matches!(verdicts[..], [Verdict::Sealed(_)]), "{verdicts:?}");
         let (payments, address) = (self.payments(vault, 0), address(&self.machine, vault));
@@ -106,6 +106,7 @@ impl Office {
         let is_covered =
             self.provider.chain().blocks.iter().any(|it| can_pay(it.accounts[&address]));
         assert!(is_covered, "it offers what the account cannot pay");
+        payments.last().unwrap().clone()
     }
 
     pub fn owed(&mut self, vault: usize) -> Vec<Owed> {
@@ -157,7 +158,7 @@ impl Office {
         standing
     }
 
-    fn act(
+    pub fn act(
         &mut self,
         vault: usize,
         decisions: Vec<(Id, Option<Offer>)>,

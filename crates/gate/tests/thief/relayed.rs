@@ -8,7 +8,7 @@ use crate::office::{Desk, Office};
 use quorate_relay::ethereum::Ethereum;
 use quorate_relay::status::State;
 use quorate_relay::{Books, Sender, offers};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -120,9 +120,11 @@ async fn offer(ethereum: Rc<Ethereum>, desk: Desk, signed: Rc<Notify>) {
         if owed.is_empty() {
             continue;
         }
-        for (id, offer) in offers(&ethereum, &desk, owed).await {
+        let mut offers = offers(&ethereum, &desk, owed).await;
+        while let Some((id, offer)) = offers.pop_first() {
             if let Ok(offer) = offer {
-                desk.office.borrow_mut().pay(desk.vault, id, offer);
+                let payment = desk.office.borrow_mut().pay(desk.vault, id, offer);
+                offers.values_mut().flatten().for_each(|it| it.count(&payment));
                 signed.notify_one();
             }
         }
@@ -228,6 +230,32 @@ fn a_hostile_ethereum_node_costs_only_time() {
     }
     let missed = Vec::from_iter(CASES.iter().filter(|it| !reached.contains(*it)));
     assert!(missed.is_empty() || seeds.count() < 64, "no seed reached {missed:?}");
+}
+
+/// Each relay hands out funds for two transfers in its own order, before the gate has heard from either.
+#[test]
+fn two_relays_get_no_more_signed_than_the_account_can_pay() {
+    for seed in 0..8 {
+        run(async {
+            let ([desk, _], mut rng) =
+                (Office::open(seed, TokenKind::Plain), StdRng::seed_from_u64(seed));
+            let office = || desk.office.borrow_mut();
+            let ethereum = Ethereum::of(office().provider.clone());
+            office().vote_in(0, 10, TOKEN_GAS[0]);
+            (0..6).for_each(|_| office().approve(0, 4000, "ETH"));
+            let mut requests = Vec::new();
+            for _ in 0..2 {
+                let mut owed = office().owed(0);
+                owed.shuffle(&mut rng);
+                let offers = offers(&ethereum, &desk, owed).await;
+                requests.push(Vec::from_iter(offers.into_iter().map(|(id, it)| (id, it.ok()))));
+            }
+            for request in requests {
+                office().act(0, request, Vec::new());
+                assert_eq!(office().payments(0, 0).len(), 2, "seed {seed}");
+            }
+        });
+    }
 }
 
 /// The provider allows twice what 300 idle vaults need, and is away for longer than their rest.

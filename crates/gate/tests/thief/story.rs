@@ -574,8 +574,12 @@ impl Story {
             tip: 1 << rng.random_range(0..46),
             data_fee: 0,
         };
-        let offer =
-            Offer { chain: CHAIN, fees: fees(&mut self.rng), nonce: self.rng.random_range(0..3) };
+        let offer = Offer {
+            chain: CHAIN,
+            fees: fees(&mut self.rng),
+            nonce: self.rng.random_range(0..3),
+            next_nonce: u64::MAX,
+        };
         let act = Act {
             vault: self.fleet.name(vault),
             attestation,
