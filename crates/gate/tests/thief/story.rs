@@ -810,6 +810,30 @@ fn only_those_on_whom_a_wait_began_back_it() {
     }
 }
 
+/// Few of the long stories raise a cap in a window that is nearly full.
+#[test]
+fn a_higher_cap_counts_against_the_limits() {
+    let (mut it, [loose, tight], mut references) = (Story::new(0), &*RULEBOOKS, Vec::new());
+    // With their fees they take 5,700 of 6,000, and each of the first two can get 250 more.
+    for (book, amounts) in [(tight, &[1000, 1000][..]), (loose, &[600, 600, 500])] {
+        it.fleet.rotate(0, |config| config.policy = Some(book.policy.hash()));
+        for amount in amounts {
+            let id = loop {
+                let id = it.open_lasting(0, *amount);
+                if it.judge.decisions[&id].token.is_none() {
+                    break id;
+                }
+            };
+            it.vote_and_pay(id, |_| ());
+            references.extend(it.judge.decisions[&id].open.reference.clone());
+        }
+    }
+    for _ in 0..30 {
+        it.show(0, (Vec::new(), references[..2].to_vec()), true);
+    }
+    assert!(it.judge.cases.is_superset(&["raised a cap", "a limit kept a cap"].into()));
+}
+
 #[test]
 fn release_0_10_0_reads_a_promise_and_waits_for_it_again() {
     #[derive(serde::Deserialize)]
