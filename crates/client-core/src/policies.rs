@@ -1,8 +1,8 @@
 //! The policy documents that a client has at hand, and what a review says with their help.
 //!
 //! An epoch holds only a policy's hash. A document is found by that hash, so it may come from anywhere.
-//! Nobody may back a change of that hash without the document, or a change of the member with which a rule ends.
-//! All else works without one, so a lost document never stands in the way of a freeze, a revocation or a recovery.
+//! Nobody may back a change of that hash without the document, or, if no guardians could need it, a change of the
+//! member with which a rule ends. All else works without one, so a lost document never stands in the way of a freeze, a revocation or a recovery.
 
 use crate::error::invalid;
 use crate::words::Row;
@@ -71,12 +71,12 @@ impl Policies {
         }
     }
 
-    /// Fails if `new` brings a policy or may drop the gate from a rule, unless the document is here and fits it.
+    /// Fails if `new` brings a policy that is not here or does not fit it, or if it may drop the gate from a tier.
     pub fn check_change(&self, old: Option<&Config>, new: &Config) -> Result<(), Error> {
         let Some(hash) = new.policy else { return Ok(()) };
         let deed = match old.filter(|it| it.policy == new.policy) {
             None => format!("it brings the policy {hash}"),
-            Some(old) => match displaced(old, new) {
+            Some(old) => match self.gate_at_risk(hash, old, new) {
                 Some(it) if !is_urgent(old, new) && !planted!("rotation-drops-the-gate") => {
                     format!("{it}, who may be the gate under the policy {hash}")
                 }
@@ -89,6 +89,19 @@ impl Policies {
             None => Err(invalid(format!(
                 "{deed}, and that document is not here, so nobody can tell what it allows"
             ))),
+        }
+    }
+
+    /// The rule from which a rotation that keeps the policy `hash` may drop the gate, if that is to stop it.
+    fn gate_at_risk(&self, hash: Hash, old: &Config, new: &Config) -> Option<String> {
+        match self.get(hash) {
+            Some(policy) if policy.gate_in(new).is_some() => None,
+            Some(policy) => {
+                displaced(old, new, |it| policy.gate_in(old).is_none_or(|gate| gate == it))
+            }
+            // It may be a recovery, which must not wait for a document.
+            None if old.recovery().is_some() => None,
+            None => displaced(old, new, |_| true),
         }
     }
 
@@ -115,7 +128,7 @@ impl Policies {
     fn misfit(&self, old: &Config, new: &Config) -> Option<Row> {
         let why = match self.get(new.policy.filter(|_| may_unfit(old, new))?) {
             Some(policy) => policy.check_against(new).err()?.to_string(),
-            None => displaced(old, new)?,
+            None => displaced(old, new, |_| true)?,
         };
         Some(detail(&format!("WARNING: the gate may refuse transfers under it, since {why}.")))
     }
@@ -182,11 +195,13 @@ impl Policies {
                 warnings.push(format!("the policy has changed since it opened; {}", lack(hash)));
                 continue;
             };
-            let now = live.words(case.transfer);
-            is_named &= now == named;
-            warnings.extend((now != named).then(|| {
-                format!("it read as {named} when it opened, and under the live policy it is {now}")
-            }));
+            // Nothing vouches for that policy, so its names are never shown.
+            if live.words(case.transfer) != named {
+                is_named = false;
+                warnings.push(format!(
+                    "it read as {named} when it opened, and the live policy calls it otherwise"
+                ));
+            }
             let Ok((movement, opener)) = allowed else { continue };
             if let Err(why) = live.allows(movement, case.rule, opener) {
                 warnings.push(format!("the live policy refuses it, since {why}, {UNLESS_SIGNED}"));
@@ -234,12 +249,12 @@ fn lack(hash: Hash) -> String {
     format!("the policy {hash} is not here, so the address has no name")
 }
 
-/// In words, the first rule that stays, and no longer ends with the same lone member.
-fn displaced(old: &Config, new: &Config) -> Option<String> {
+/// In words, the first rule that stays, and no longer ends with the same lone member, if that is one who `matters`.
+fn displaced(old: &Config, new: &Config, matters: impl Fn(Name) -> bool) -> Option<String> {
     old.rules.iter().find_map(|was| {
         let (member, is) =
             (was.lone_last_member()?, new.rules.iter().find(|it| it.name == was.name)?);
-        (is.lone_last_member() != Some(member))
+        (is.lone_last_member() != Some(member) && matters(member))
             .then(|| format!("the rule {} no longer ends with {member} alone", was.name))
     })
 }
@@ -248,7 +263,7 @@ fn displaced(old: &Config, new: &Config) -> Option<String> {
 fn may_unfit(old: &Config, new: &Config) -> bool {
     let stays = |was: &Rule| new.rules.iter().any(|it| it.name == was.name);
     let opens = |name| new.members.iter().any(|it| it.name == name && it.may_open);
-    displaced(old, new).is_some()
+    displaced(old, new, |_| true).is_some()
         || !old.rules.iter().all(stays)
         || old.members.iter().any(|it| it.may_open && !opens(it.name))
         || new.max_life_ms < old.max_life_ms

@@ -82,14 +82,24 @@ impl Session {
     }
 
     fn check_policy(&self, old: Option<&Config>, new: &Config) -> Result<()> {
-        self.policies(Policies::wanted_for(old, new).pop())?.check_change(old, new).map_err(usage)
+        self.policies_of_change(old, new)?.check_change(old, new).map_err(usage)
+    }
+
+    /// A folder that cannot be read stands in the way only of a change of policy.
+    fn policies_of_change(&self, old: Option<&Config>, new: &Config) -> Result<Policies> {
+        match self.policies(Policies::wanted_for(old, new)) {
+            Err(_) if old.is_some_and(|it| it.policy == new.policy) => Ok(Policies::default()),
+            found => found,
+        }
     }
 
     /// The documents that a plan of these steps should carry, as far as they can be found.
     pub fn policies_for(&self, steps: &[Step]) -> Result<Policies> {
-        self.policies(
-            steps.iter().map(Step::configs).flat_map(|(old, new)| Policies::wanted_for(old, new)),
-        )
+        let mut all = Policies::default();
+        for (old, new) in steps.iter().map(Step::configs) {
+            self.policies_of_change(old, new)?.all().for_each(|it| _ = all.add(it.clone()));
+        }
+        Ok(all)
     }
 
     /// Fails if a pin says that one of them is of an impostor.

@@ -104,9 +104,9 @@ impl Session {
     /// Gives `item` each document that its review reads, if it lacks that and it can be found.
     pub fn attach_policies(&self, item: &mut Signable) -> Result<()> {
         let found = self.policies(item.policies.lacking(item.wanted_policies()));
-        // A folder that cannot be read must not stand in the way of a stop or a veto.
-        let found =
-            found.or_else(|why| if item.is_in_favour() { Err(why) } else { Ok(<_>::default()) })?;
+        // A folder that cannot be read must not stand in the way of a stop, a veto or a member's removal.
+        let is_needed = item.is_in_favour() && !item.keeps_policy();
+        let found = found.or_else(|why| if is_needed { Err(why) } else { Ok(<_>::default()) })?;
         found.all().for_each(|it| _ = item.policies.add(it.clone()));
         Ok(())
     }

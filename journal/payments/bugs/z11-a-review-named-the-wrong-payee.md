@@ -30,4 +30,17 @@ The last row strands nothing, since no decision opens under a rule that is gone,
 
 **The cost.** After a change of policy, a machine without the new document shows bare addresses for older transfers. `quorate inbox` makes one more read for each decision of a vault, all of them concurrently.
 
+## Four regressions, Y151 to Y154
+
+A model tester broke the first form of both fixes, each in two runs of two.
+
+| | What happened | Mend |
+|---|---|---|
+| Y151 | The warning quoted the live policy's name for the payee. So the carrier of a vote's file forged a live epoch, and the review said that a transfer to Globex was to Acme | No name from a later policy is shown |
+| Y152 | Guardians could not replace a member who alone ended a rule that is no tier, once the document was lost | Two configurations do not show who signs, so a committee with guardians is only warned |
+| Y153 | With the document, such a change was refused for any misfit, even among openers | Only a tier's loss of its gate refuses |
+| Y154 | A missing folder of policies blocked a member's removal, though its document served only a warning | That failure counts only if the policy changes |
+
+The table above has the first form. `a_rotation_that_leaves_the_gate_in_every_tier_waits_for_no_document` covers the last three. The test of reviews had demanded the quoted name, and now demands its absence.
+
 **What is left.** A vote in a file that was drafted before the change, signed on a machine that has not seen the change, still has the old name. Nothing there can know. The approver who votes last online is warned.

@@ -275,7 +275,10 @@ fn a_review_names_no_payee_that_the_live_policy_names_otherwise() {
         }
     };
     enact(policy("40 ETH").replace("Acme", "Globex"));
-    screens("under the live policy it is 20 ETH to Globex");
+    screens("it read as 20 ETH to Acme when it opened, and the live policy calls it otherwise");
+    // The file's live epoch is unsigned, so its carrier could have chosen that name.
+    let review = desk.ok(&format!("{ELSEWHERE} quorate sign vote.json --review"));
+    assert!(!review.contains("Globex"), "{review}");
     enact(policy("40 ETH").replace(ACME, &format!("0x{}", "b".repeat(40))));
     screens("the live policy refuses it");
 
@@ -300,6 +303,26 @@ fn a_rotation_that_drops_the_gate_is_refused_unless_it_revokes() {
     let said = desk.exits(0, &format!("{ELSEWHERE} {drop} --revoke gate.pub"), "is executed");
     assert!(said.contains("WARNING: the gate may refuse transfers"), "{said}");
     desk.exits(0, &format!("{PAY} -y --reference w-1"), "its rule does not end with the gate");
+}
+
+/// The rule `notes` is no tier, and ends with `c` alone, whom the tier lists as an opener.
+#[test]
+fn a_rotation_that_leaves_the_gate_in_every_tier_waits_for_no_document() {
+    let desk = vaults("rules.notes = '1 of c'");
+    desk.write("next.toml", policy("40 ETH").replace("] }\n", "], openers = ['bot', 'c'] }\n"));
+    let propose =
+        |vault| format!("quorate rotation propose {vault} --approve -y -k a.key -k b.key");
+    let (v0, v1) = (propose("v0"), propose("v1"));
+    desk.ok(&format!("{v0} --policy next.toml"));
+    let removal = "--remove c --rule 'notes=1 of b' --rule 'large=2 of a,b; 1 of gate'";
+    desk.exits(0, &format!("{v0} {removal}"), "lists c, who is not a member");
+
+    desk.exits(0, &format!("{ELSEWHERE} QUORATE_POLICIES=gone {v1} --remove bot"), "is executed");
+    desk.exits(2, &format!("{ELSEWHERE} {v1} {removal}"), "no longer ends with c");
+    desk.ok(&format!("quorate key generate g.key && {v1} --guardian g.pub -k g.key"));
+    let recovery =
+        format!("{ELSEWHERE} quorate rotation propose v1 {removal} --approve -y -k g.key");
+    desk.exits(0, &recovery, "WARNING: the gate may refuse transfers");
 }
 
 #[test]

@@ -40,6 +40,11 @@ impl Signable {
         }
     }
 
+    /// Whether it is a rotation that leaves the policy as it is.
+    pub(crate) fn keeps_policy(&self) -> bool {
+        self.change().is_some_and(|(old, new)| old.is_some_and(|it| it.policy == new.policy))
+    }
+
     /// Whether it is anything but a rejection, a withdrawal or a veto.
     pub(crate) fn is_in_favour(&self) -> bool {
         match self.act {
