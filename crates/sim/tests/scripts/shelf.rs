@@ -307,3 +307,14 @@ fn an_order_needs_level_8_and_can_change_neither_the_key_nor_a_store() {
     }
     script.order(0, Stores::order(1, 2 * WINDOW_MS)).unwrap();
 }
+
+#[test]
+fn a_drill_is_not_blamed_for_a_log_that_it_may_not_shelve() {
+    let (mut script, _) = shelved(3);
+    let backup = Backup::take(&mut script.world, 0).unwrap();
+    restore(&mut script, backup);
+    script.world.draw_restore_id();
+    script.start(&[0, 1, 2]);
+    script.world.sleep(SHELVED_MS + 120_000);
+    assert!(!script.has_history_at_risk());
+}

@@ -23,12 +23,14 @@ impl Shard {
     pub(super) fn note_overrun(&mut self, host: &Host, window_ms: u64, before: u64) {
         let (store, id) = (&host.disk.store, self.group().id());
         let since = self.shelf.overrun.map_or(host.clock(), |it| it.since);
-        self.shelf.overrun =
-            (store.span_of_log_ms(id) > MOST_WINDOWS * window_ms).then(|| Overrun {
-                since,
-                is_needed: !store.withholds(id)
-                    && store.shelvable_through(id, u64::MAX, before).is_none(),
-            });
+        // A drill makes no packs, so its logs only grow.
+        let overruns =
+            store.span_of_log_ms(id) > MOST_WINDOWS * window_ms && !host.may_be_a_drill();
+        self.shelf.overrun = overruns.then(|| Overrun {
+            since,
+            is_needed: !store.withholds(id)
+                && store.shelvable_through(id, u64::MAX, before).is_none(),
+        });
     }
 }
 
