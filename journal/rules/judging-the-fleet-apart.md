@@ -39,4 +39,4 @@ So a lock loses up to a slice in each step. I kept the second form, since it gai
 ## Two things that are easy to miss
 
 - A slice can now last for seconds, and one barrier at its start says nothing of the rest. So the barrier is set again every half second.
-- Without a limit on silence, each long cut would count for a second. Ten cuts with a moment between them would then open a lock of 10 s. So four seconds of silence still count for nothing.
+- Without a limit on silence, each long cut would count for a second. Ten cuts with a moment between them would then open a lock of 10 s. So four seconds of silence still counted for nothing. **That was not enough:** [shorter cuts added up](bugs/y163-a-lock-beats-a-veto-under-flapping-cuts.md) in just that way, and the limit is now one second.

@@ -1,6 +1,6 @@
 # Y163: a time lock beats a veto while the links flap
 
-> Open, and a regression from 0.10.0. The lock counts the last second of every cut, so short cuts add up. It breaks promise L.
+> The first fix of Z72 counted the last second of every cut, so short cuts added up, which broke promise L. No release had this bug.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0. It came with `8d4e37e8`, the fix of [Z72](z72-neighbours-rotations-stop-a-time-lock.md).
 
@@ -14,6 +14,8 @@
 
 **Cause.** `watch` in `service_clock.rs` counts the last second of every cut. One finished read proves nothing about the other connections, which are still in TCP's back-off. So a veto that was sent in that second is not always taken in time.
 
-**Cure.** None was tried. The tester proposed that a silence of over a second again counts for nothing, and takes back the slice before it. That puts `LONGEST_SILENCE_MS` near 1,000, which must not bring Z72 back across distant regions.
+In all, the veto's lead was over 1.2 s in 11 of 18 trials, and at worst 5.4 s. Before that commit it was never over 0.9 s in 13.
 
-**Test.** None.
+**Fix.** A silence of over a second is an outage again, which counts for nothing and takes back the slice before it. Only a gate that is behind may stand for four seconds, and only while reads keep ending. That deletes the count of unheard time. Z72 does not come back, because a read begins every half second and so one ends about as often, however long each takes.
+
+**Test.** `a_lock_stands_still_while_its_shard_is_cut_off_again_and_again`, which the planted bug `lock-counts-a-short-cut` fails. Z72's tests pass unchanged: its lock of 20 s still takes 25.8 s.

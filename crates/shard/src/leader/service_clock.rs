@@ -8,8 +8,8 @@
 //! A slice that waits for the fleet sets one barrier after another, and begins a read with each.
 //!
 //! A veto does not wait for the fleet, and only needs a way in from there. Across regions, other committees' epochs make
-//! the gate and the read take seconds, with no fault at all. So a moment counts if the fleet is *heard* within a second of
-//! it, which is when the gate opens further or a read ends.
+//! the gate and the read take seconds, with no fault at all. So it is enough that the fleet is *heard* in every
+//! second, which is when the gate opens further or a read ends.
 //!
 //! A slice with a late barrier or a long silence has met an outage, and counts for nothing. That outage began at some time
 //! in the slice before, which is therefore taken back. So outages do not add up, however many there are.
@@ -29,8 +29,8 @@ use std::ops::RangeInclusive;
 /// patience, since a probe that starts just as a sync ends takes about half as long as the unluckiest request.
 const LONGEST_WAIT_MS: u64 = 1000;
 const SLICE_MS: u64 = LONGEST_WAIT_MS / 2;
-/// A read may wait for another, and each takes up to three waves. This covers that among thousands of distant nodes.
-const LONGEST_SILENCE_MS: u64 = 4000;
+/// How long a gate that is behind may stand while reads end. This covers its waves among thousands of distant nodes.
+const LONGEST_GATE_MS: u64 = 4000;
 /// A change of leader loses at most one part in this many.
 const STEPS_IN_A_TENURE: u64 = 16;
 
@@ -74,8 +74,6 @@ struct Slice {
     /// When the slice began, or the gate last opened further.
     gate_moved_at: u64,
     heard: Heard,
-    /// How much of it lay over a second before the fleet was next heard.
-    unheard_ms: Millis,
     had_long_silence: bool,
 }
 
@@ -112,7 +110,6 @@ impl Slice {
             ledger_length: shard.state.ledger().head().length,
             gate_moved_at: cx.clock(),
             heard,
-            unheard_ms: 0,
             had_long_silence: false,
         }
     }
@@ -121,15 +118,14 @@ impl Slice {
     fn watch(&mut self, cx: &Context<'_>, shard: &mut Replicated, gate: &Gate, probe: Probe) {
         let (now, news) = (cx.clock(), Heard::now(cx, gate, probe));
         let is_gate_behind = self.heard.witnessed < self.ledger_length;
-        let silent_since = if is_gate_behind { self.gate_moved_at } else { self.heard.at };
-        self.had_long_silence |= now > silent_since + LONGEST_SILENCE_MS;
+        let longest_ms =
+            if planted!("lock-counts-a-short-cut") { LONGEST_GATE_MS } else { LONGEST_WAIT_MS };
+        self.had_long_silence |= now > self.heard.at + longest_ms
+            || is_gate_behind && now > self.gate_moved_at + LONGEST_GATE_MS;
         if news.witnessed != self.heard.witnessed {
             self.gate_moved_at = now;
         }
         if (news.witnessed, news.read_at) != (self.heard.witnessed, self.heard.read_at) {
-            if !planted!("lock-counts-a-short-cut") {
-                self.unheard_ms += (now - self.heard.at).saturating_sub(LONGEST_WAIT_MS);
-            }
             self.heard = news;
         }
         if now >= self.barrier_set_at + SLICE_MS
@@ -171,7 +167,7 @@ impl Slice {
     }
 
     fn served_ms(&self, cx: &Context<'_>, shard: &Replicated) -> Millis {
-        self.span.length_ms(cx, shard).saturating_sub(self.unheard_ms)
+        self.span.length_ms(cx, shard)
     }
 }
 

@@ -123,9 +123,9 @@ fn a_retention_passes_though_the_fleet_committees_neighbours_rotate_across_three
     }
 }
 
-/// The shard itself answers throughout, and no cut is long enough to be taken for an outage.
+/// The shard itself answers throughout.
 #[test]
-fn only_the_last_second_of_a_short_cut_from_the_fleet_counts() {
+fn short_cuts_from_the_fleet_do_not_count() {
     for scenario in [Scenario::calm(12, 5, 1), spread(12, 1)] {
         let (mut script, replicas) = locked(scenario, MINUTE_MS);
         let takeover = begin_takeover(&mut script, replicas[0]);
@@ -155,4 +155,22 @@ fn a_lock_stands_still_while_its_shard_stalls_during_slow_reads_of_the_fleet() {
         script.world.sleep(100);
     }
     assert_eq!(script.send(replicas[0], takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
+}
+
+/// Y163. A connection that is back for a moment may carry no veto, so such moments must not add up.
+#[test]
+fn a_lock_stands_still_while_its_shard_is_cut_off_again_and_again() {
+    for (cut_ms, joined_ms) in [(1300, 100), (1300, 400), (2000, 400), (3600, 500)] {
+        let (mut script, replicas) = locked(Scenario::calm(9, 3, 1), 8000);
+        let takeover = begin_takeover(&mut script, replicas[0]);
+        let outsiders = script.others(&replicas);
+        for _ in 0..20 {
+            script.world.isolate(&outsiders);
+            script.world.sleep(cut_ms);
+            script.world.cuts.clear();
+            script.world.sleep(joined_ms);
+        }
+        let said = script.send(outsiders[0], takeover.vote(Choice::Veto));
+        assert_eq!(said, Ok(Outcome::Vetoed), "{cut_ms} and {joined_ms} ms");
+    }
 }
