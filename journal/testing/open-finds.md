@@ -18,7 +18,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 ## Seen, but with no test
 
-- After a fleet had resumed with its memory, one `executor --once` [exited with 0 and did nothing](the-last-cures-on-real-processes.md#machines-that-resume-with-their-memory-d2), where it should have told of the loss. The next run met the loss, and nothing was skipped or paid twice.
+- After a fleet had resumed with its memory, one `executor --once` [exited with 0 and did nothing](the-last-cures-on-real-processes.md#machines-that-resume-with-their-memory-d2), where it should have told of the loss. The next run met the loss, and nothing was skipped or paid twice. It did not show again in 642 runs over 76 real resumes.
 - With a shelf and a retention, archived records that are destroyed on every replica cannot be computed again once the first pack is pruned. The shelf [misses its goals at the peak](../speed/the-shelf-at-the-peak.md), and a refill missed its own. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
 - With both stores of a shelf gone, the nodes made about 7,600 failed fetches, most likely in the 10 s of one export. In another run with large payloads, the rate fell to a fifth for 70 s, and nobody has traced why. [The trial](the-shelf-on-real-processes.md#smaller-things) has both.
 - An old copy that is unpacked over a node's data counted in [four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk). [Z35](../fleet/bugs/z35-an-old-copy-passed-for-the-disk.md) has narrowed those, and the promises [list what is left](../../docs/promises.md#if-most-of-a-shard-is-rolled-back). The seeds draw only the worst overlay.
@@ -56,15 +56,26 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - A node stays blank while any of its replicas is unsure, so one lost shard can keep it from counting for orders.
 - With any item open, the room that a checkpoint needs is now doubled, which may stall one on a disk with no spare room.
 - If a thief uses up a shared token's rate, a watch whose cursor has expired gives only the alarms of open proposals.
-- Two stops may reach the gate only by the relay's [search every 30 s](../payments/bugs/y135-a-stop-during-the-gates-restart.md), so a restore in that time could lose them.
+- A stop that the gate answers with a hold, or a decision that ends before any inbox is told of it, waits for the relay's [search every 30 s](../payments/bugs/y135-a-stop-during-the-gates-restart.md).
+- A promise of the gate loses its approvers if the gate of 0.10.0 rewrites it.
+- A new relay whose entry node is of 0.10.0 does not move on to another node.
+- When a review says that the live policy refuses a transfer, the reason comes from a policy that nothing has signed.
 - Four silent shards that each have a backlog [hold up a single run of a signer](../clients/bugs/y114-a-silent-shard-held-up-a-single-run.md) for one timeout.
 - A payer's `exec` comes after the last check of its permit, so it [starts late](../clients/one-launch.md) if the program, its interpreter or an entry of `PATH` lies on a stalled volume. A launch that waits for such a volume also holds up the daemon's other committees.
+- After history was lost in a fleet with no retention, `fleet status --healthy` never passes, although the manual's steps wait for it.
+- A lost pack that lists others is reported only for its own entries.
+- With no shelf, a damaged archive stays unrepaired if all replicas have the empty marker.
+- `--allow-gaps` may pass a second resume in one run.
+- Under systemd's `ProtectProc`, a reboot would not clear the record of a payer's try.
+- `verify --at` trusts an export's gaps, which are unsigned.
+- A restore into renamed zones keeps `leading_zones` that name no zone, and `cluster restore --shelf` accepts a wrong key.
+- `quorate disk inspect | head -1` panics.
 - [C1, N1 to N3, P28 and Y15](../clients/payments-still-at-risk.md#limits-that-the-manual-states) are unchanged.
 
 ## Not tried
 
 - The fix of [an empty pack](the-shelf-on-real-processes.md#the-find-an-empty-pack-was-never-mended) on real processes, or against S3. Nor has an executor's record of its tries (C7) run under a real systemd unit.
-- No tester has run the mends of the regressions and ways round that were found in the fixes of 0.11.0: Y131 to Y137, Y141 to Y145, and Y151 to Y154. Many first fixes had such faults, so expect some here.
+- Nobody but their authors has tested the fixes of Y103, Y131 to Y137, Y141 to Y145, Y147, Y151 to Y154, Y163 and Z71, the page's fix of Z54, or the Python and TypeScript sides of Z1 and Z13. Many first fixes of 0.11.0 had regressions or ways round, so expect some here.
 - The probe, through a balancer, of an old node that is cut off but alive.
 - `--give-up-timeline` during the upgrade, a shard's loss in a partial pardon, and a power cut while the index of references is made anew.
 - No seed draws a shard with no room for proposals. M93's rule was not measured for false alarms, and the floods that found M60 were not measured again.

@@ -17,4 +17,6 @@
 
 **Cures.** None was tried. The tester proposed to keep the answer for a committee and a ledger's head across rounds, so that a repeat is free, or to take turns by the client's request.
 
+**Why it is kept.** The bug that the commit mended, [Z56](z56-reads-of-a-founding-stopped-every-node.md), was worse.
+
 **Test.** None.

@@ -17,4 +17,6 @@
 
 **Cures.** None was tried. The tester proposed to charge about one unit for each decision at the intake and the true size as each part arrives, or to count these requests as waiting and not as in flight.
 
+**Why it is kept.** The bug that the commit mended, [Z57](z57-attestations-of-a-down-shard.md), was worse.
+
 **Test.** None.
