@@ -83,7 +83,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [S8: Under a full list, a revoked key could be seated again](rules/bugs/s8-a-full-list-lets-a-key-return.md)
 - [Y3: a time lock ran out while every veto failed](rules/bugs/y3-a-lock-ran-while-nothing-was-answered.md)
 - [Y13: A reference with an unseen character was paid twice](rules/bugs/y13-a-reference-with-an-unseen-character.md)
-- [Y163: a time lock beats a veto while the links flap](rules/bugs/y163-a-lock-beats-a-veto-under-flapping-cuts.md): Open, and a regression from 0.10.0. The lock counts the last second of every cut, so short cuts add up. It breaks promise L.
+- [Y163: a time lock beats a veto while the links flap](rules/bugs/y163-a-lock-beats-a-veto-under-flapping-cuts.md): The first fix of Z72 counted the last second of every cut, so short cuts added up, which broke promise L. No release had this bug.
 - [Z55: a deferred vote is misdated, and an old winner reads `interrupted`](rules/bugs/z55-a-misdated-vote-and-a-forgotten-winner.md): Fixed. An audit dated a decision too early if a deferred vote approved it. After a shard's loss, only the last 64 winners were found.
 - [Z72: across regions, neighbours' rotations stopped a time lock](rules/bugs/z72-neighbours-rotations-stop-a-time-lock.md)
 
@@ -427,6 +427,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y141 and Y142: one unreadable object stopped the dropping and the filling](storage/bugs/y141-an-unreadable-object-stopped-the-shelf.md)
 - [Y143: a repeated backup waited a minute a pack for a hanging store](storage/bugs/y143-a-backup-waited-for-a-hanging-store.md)
 - [Y144: prune deleted what a fleet kept after a rollback](storage/bugs/y144-prune-after-a-rollback.md)
+- [Y147: a sound drill with a shelf needed attention](storage/bugs/y147-a-sound-drill-needed-attention.md)
 - [Z30: A damaged base made a node drop its whole archive](storage/bugs/z30-a-damaged-base-dropped-the-archive.md)
 - [Z31: a backup deleted the last copy of what the shelf had lost](storage/bugs/z31-a-backup-deleted-the-last-copy.md)
 - [Z31, first half: Nodes dropped entries that both stores had lost](storage/bugs/z31-nodes-dropped-what-both-stores-had-lost.md)
@@ -812,6 +813,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 ### Bugs
 
+- [Y131: The gate could not go back to 0.10.0](payments/bugs/y131-the-gate-could-not-go-back.md)
+- [Y132: A late approver backed a wait](payments/bugs/y132-a-late-approver-backed-a-wait.md)
+- [Y133: Two relays offered the same funds](payments/bugs/y133-two-relays-offered-funds-twice.md)
 - [Y134: A plain payment read `unknown` as it was mined](payments/bugs/y134-a-plain-payment-read-unknown.md)
 - [Y135: A stop during the gate's restart waited 30 s](payments/bugs/y135-a-stop-during-the-gates-restart.md)
 - [Y136: A relay that started without Ethereum carried nothing](payments/bugs/y136-a-relay-that-started-without-ethereum.md)
