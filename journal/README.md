@@ -142,7 +142,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y101: one disk of a copy wins each shard on which the original did not rotate](consensus/bugs/y101-a-copy-wins-a-quiet-shard.md): Open. Forks are judged for each shard's ledger alone, so an epoch on one shard protects no other.
 - [Y102: an abandoned write-off enters the fleet through an empty disk](consensus/bugs/y102-an-abandoned-write-off-enters-through-an-empty-disk.md): Open. A node on an empty disk learns the order from an abandoned disk, and passes it on as news.
 - [Y104: several disks with an abandoned write-off hang the fleet](consensus/bugs/y104-abandoned-disks-hang-the-fleet.md): Open. No node stops, the status shows no fork, and the advice is wrong.
-- [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. Neither is traced.
+- [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second is most likely a stall that the test does not allow for.
 
 ## The fleet
 
@@ -180,6 +180,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
 - [The floor at level 7, and the offline migration](fleet/the-floor-at-level-7.md): Nodes run only at levels 7 and 8, and still read every earlier format. Older data is refused until `quorate cluster migrate` has shown what level 7 will hold and taken the operator's word for the disk. No new node can raise a fleet by accident.
 - [The tags and layouts of level 8](fleet/the-tags-of-level-8.md): One table of every number that level 8 takes or reserves. Several features change formats in one release, and a tag that is hashed or stored can never be given again.
+- [Three levels at once](fleet/three-levels-at-once.md): Release 0.11.0 adds level 9 and still runs at level 7, where each earlier release spoke only two levels.
 - [Upgrading a real fleet from 0.7.0](fleet/upgrading-from-070.md): Both the documented upgrade and a wrong one lost nothing, but the next scheduled backup destroyed the way back.
 - [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
 - [Witnesses: one replicated ledger for each shard](fleet/witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
@@ -884,6 +885,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What holds a storm back](speed/what-holds-a-storm-back.md): The leader's window capped a storm's votes just below their rate once commits took 30 ms, whatever the CPU. That is mended, though few real runs show it. Four attempts to cut the loop's work gained too little to show. The loops are still full, so the goal of 250 ms is missed.
 - [What the fixes of 0.9.0 cost together](speed/what-the-fixes-of-090-cost.md): At the peak, a decision costs up to 7% more CPU than in 0.8.0, and a write waits about 4 ms longer.
 - [What the fixes of level 8 cost](speed/what-the-fixes-of-level-8-cost.md): Level 8 has no measurable cost at the peak, with or without signers. It did worse than 0.9.0 in a storm of rival proposals, and under faults two of its three runs approved less than 99% of their decisions. No run broke a promise. Later runs showed that neither difference was a regression.
+- [What the first fixes of level 9 cost](speed/what-the-fixes-of-level-9-cost.md): The gate is as fast as in 0.10.0, within the noise. The main job approves 99.9% under faults. The nodes' CPU is not compared yet.
 - [Where the time goes](speed/where-the-time-goes.md): With 3,000 nodes at the peak, a write takes five times what the hardware needs and the nodes use 31 times the CPU. Nearly two thirds of that CPU is witnessing, the machines mostly wait, and the last ones are those whose hosts withheld their cores.
 - [Signers and an executor at the peak](speed/whole-job.md): What the whole job costs beyond the votes, and how one executor came to keep up.
 - [What witnessing costs](speed/witness-cost.md): The price of witnessing a rotation before it is reported.

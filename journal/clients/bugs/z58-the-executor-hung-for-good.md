@@ -14,7 +14,7 @@ After a SIGKILL, a leftover process kept the state locked, so the next executor 
 
 **Fix.** [One launch](../one-launch.md), which also has the cures that were not kept.
 
-**Tests.** [`launches.rs`](../../../crates/quorate/tests/users/executor/launches.rs) preloads a library that holds a process at the very call where the race did, so each hang shows in every run. A planted bug takes out each cure. The test that hung is unchanged.
+**Tests.** [`launches.rs`](../../../crates/quorate/tests/users/executor/launches.rs) preloads a library that holds a process at the very call where the race did, so each hang shows in every run. A planted bug takes out each cure. The test that hung is unchanged, and passed 2,000 runs on busy cores.
 
 **The first cases.** All three failed on the code before the fix, and pass now: 2,083 resumed executors finished, and 2,700 payments were made under group pauses, where the old code hung after 412 and 180.
 

@@ -1,6 +1,6 @@
 # Z76: two troubles that were each seen once
 
-> Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. Neither is traced.
+> Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second is most likely a stall that the test does not allow for.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
 
@@ -12,3 +12,17 @@
 **Cures.** None has been tried.
 
 **Test.** There is none, since neither has been repeated.
+
+## The pile-up, tried again
+
+The test passed 120 runs on four shared cores at loads of 30 to 110, and 12 runs with four at a time on one core. We then paused all its nodes once, 4 or 7 s into the run.
+
+| Pause | Result |
+|---|---|
+| 3 s | Both runs passed |
+| 6 s | One of two failed. All 40 proposals of one pile-up were stale |
+| 12 s | Both failed. All 40 of one pile-up expired or were refused |
+
+No run had a violation or an unanswered request. The pile-ups begin 5 s apart, so by reading a stall makes two of them name one epoch, and then only one has a winner. The run that first failed took 28.8 s for a workload of 20, which fits such a stall, but its message is lost.
+
+So the test asserts a speed, and can fail again. It is unchanged. One as strict needs a bench that begins a pile-up only once the last has ended, and gives its proposals a life that no stall outlasts.

@@ -18,4 +18,4 @@ In all, the veto's lead was over 1.2 s in 11 of 18 trials, and at worst 5.4 s. B
 
 **Fix.** A silence of over a second is an outage again, which counts for nothing and takes back the slice before it. Only a gate that is behind may stand for four seconds, and only while reads keep ending. That deletes the count of unheard time. Z72 does not come back, because a read begins every half second and so one ends about as often, however long each takes.
 
-**Test.** `a_lock_stands_still_while_its_shard_is_cut_off_again_and_again`, which the planted bug `lock-counts-a-short-cut` fails. Z72's tests pass unchanged: its lock of 20 s still takes 25.8 s.
+**Test.** `a_lock_stands_still_while_its_shard_is_cut_off_again_and_again`, which the planted bug `lock-counts-a-short-cut` fails. Z72's tests pass unchanged: its lock of 20 s still takes 25.8 s. On real processes the first case now holds, and so does Z72's.
