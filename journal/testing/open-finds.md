@@ -59,7 +59,6 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - A stop that the gate answers with a hold, or a decision that ends before any inbox is told of it, waits for the relay's [search every 30 s](../payments/bugs/y135-a-stop-during-the-gates-restart.md).
 - A promise of the gate loses its approvers if the gate of 0.10.0 rewrites it.
 - A new relay whose entry node is of 0.10.0 does not move on to another node.
-- When a review says that the live policy refuses a transfer, the reason comes from a policy that nothing has signed.
 - Four silent shards that each have a backlog [hold up a single run of a signer](../clients/bugs/y114-a-silent-shard-held-up-a-single-run.md) for one timeout.
 - A payer's `exec` comes after the last check of its permit, so it [starts late](../clients/one-launch.md) if the program, its interpreter or an entry of `PATH` lies on a stalled volume. A launch that waits for such a volume also holds up the daemon's other committees.
 - After history was lost in a fleet with no retention, `fleet status --healthy` never passes, although the manual's steps wait for it.

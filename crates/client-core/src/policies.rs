@@ -195,7 +195,7 @@ impl Policies {
                 warnings.push(format!("the policy has changed since it opened; {}", lack(hash)));
                 continue;
             };
-            // Nothing vouches for that policy, so its names are never shown.
+            // Nothing vouches for that policy, so none of its words is ever shown.
             if live.words(case.transfer) != named {
                 is_named = false;
                 warnings.push(format!(
@@ -203,8 +203,8 @@ impl Policies {
                 ));
             }
             let Ok((movement, opener)) = allowed else { continue };
-            if let Err(why) = live.allows(movement, case.rule, opener) {
-                warnings.push(format!("the live policy refuses it, since {why}, {UNLESS_SIGNED}"));
+            if live.allows(movement, case.rule, opener).is_err() {
+                warnings.push(format!("the live policy refuses it, {UNLESS_SIGNED}"));
             } else if live.judge(case.transfer, case.rule, opener).ok().map(|it| it.movement)
                 != Some(movement)
             {

@@ -36,7 +36,7 @@ A model tester broke the first form of both fixes, each in two runs of two.
 
 | | What happened | Mend |
 |---|---|---|
-| Y151 | The warning quoted the live policy's name for the payee. So the carrier of a vote's file forged a live epoch, and the review said that a transfer to Globex was to Acme | No name from a later policy is shown |
+| Y151 | The warning quoted the live policy's name for the payee. So the carrier of a vote's file forged a live epoch, and the review said that a transfer to Globex was to Acme | No word of a later policy is shown. The first mend left the reason of its refusal, through which the next tester printed a name, and even a sentence |
 | Y152 | Guardians could not replace a member who alone ended a rule that is no tier, once the document was lost | Two configurations do not show who signs, so a committee with guardians is only warned |
 | Y153 | With the document, such a change was refused for any misfit, even among openers | Only a tier's loss of its gate refuses |
 | Y154 | A missing folder of policies blocked a member's removal, though its document served only a warning | That failure counts only if the policy changes |

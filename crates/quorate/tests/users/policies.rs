@@ -284,7 +284,10 @@ fn a_review_names_no_payee_that_the_live_policy_names_otherwise() {
 
     enact(policy("10 ETH"));
     let review = desk.exits(0, &format!("{approve} -y -k a.key"), "Pays 20 ETH to Acme.");
-    assert!(review.contains("pays at most 10 ETH"), "{review}");
+    assert!(
+        review.contains("the live policy refuses it") && !review.contains("10 ETH"),
+        "{review}"
+    );
     // A machine that has only the old document cannot tell what the address is called now.
     let show = format!("{ELSEWHERE} quorate decision show v0 {id} --policies .");
     desk.ok("rm next.toml");
