@@ -84,6 +84,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y3: a time lock ran out while every veto failed](rules/bugs/y3-a-lock-ran-while-nothing-was-answered.md)
 - [Y13: A reference with an unseen character was paid twice](rules/bugs/y13-a-reference-with-an-unseen-character.md)
 - [Y163: a time lock beats a veto while the links flap](rules/bugs/y163-a-lock-beats-a-veto-under-flapping-cuts.md): The first fix of Z72 counted the last second of every cut, so short cuts added up, which broke promise L. No release had this bug.
+- [Y171: a lock stands still across very distant regions](rules/bugs/y171-a-lock-stands-still-across-very-distant-regions.md): Open. The fix of Y163 brings Z72 back where regions are 300 ms or more apart.
+- [Y172: cuts of under a second count for a lock](rules/bugs/y172-cuts-under-a-second-count-for-a-lock.md): Open, and in 0.10.0 too. A veto can lose while the links flap quickly, which breaks promise L.
 - [Z55: a deferred vote is misdated, and an old winner reads `interrupted`](rules/bugs/z55-a-misdated-vote-and-a-forgotten-winner.md): Fixed. An audit dated a decision too early if a deferred vote approved it. After a shard's loss, only the last 64 winners were found.
 - [Z72: across regions, neighbours' rotations stopped a time lock](rules/bugs/z72-neighbours-rotations-stop-a-time-lock.md)
 
@@ -429,6 +431,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y143: a repeated backup waited a minute a pack for a hanging store](storage/bugs/y143-a-backup-waited-for-a-hanging-store.md)
 - [Y144: prune deleted what a fleet kept after a rollback](storage/bugs/y144-prune-after-a-rollback.md)
 - [Y147: a sound drill with a shelf needed attention](storage/bugs/y147-a-sound-drill-needed-attention.md)
+- [Y173: a store that fails only the reads of packs](storage/bugs/y173-a-store-that-fails-only-reads-of-packs.md): Open. It came with the fix of Y141. Nothing is lost, but packs are put again without end, and the status is slow to recover.
+- [Y174: a paused node costs a prune 30 s for each shard](storage/bugs/y174-a-paused-node-slows-a-prune.md): Open. It came with the fix of Y144.
 - [Z30: A damaged base made a node drop its whole archive](storage/bugs/z30-a-damaged-base-dropped-the-archive.md)
 - [Z31: a backup deleted the last copy of what the shelf had lost](storage/bugs/z31-a-backup-deleted-the-last-copy.md)
 - [Z31, first half: Nodes dropped entries that both stores had lost](storage/bugs/z31-nodes-dropped-what-both-stores-had-lost.md)
@@ -955,6 +959,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What releases 0.2.0 to 0.9.0 changed, and what their fixes cost](testing/what-each-release-changed.md): The full lists of fixes, additions and gains of each release up to 0.9.0, with the figures and the costs that the changelog used to give.
 - [What gave way on the way to 0.10.0](testing/what-gave-way-in-0100.md): A model that wrote none of the changes read every changed test, judge and promise. No test of a fault was loosened to hide a failure, but six known issues had been closed too early, and three tests and one check cover less.
 - [What is left after 0.10.0](testing/what-is-left-of-level-8.md): Where the main job, the losses, payments, the shelf and the tidying stand against their goals, and what to do next, in order.
+- [What is left of level 9's fixes](testing/what-is-left-of-level-9.md): The open bugs in the order in which to take them, and the checks that have not run.
 
 ### Bugs
 
