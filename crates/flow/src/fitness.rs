@@ -206,6 +206,7 @@ impl Fitness {
                 ms = best,
                 sound_ms = peers.sound_delay_ms,
                 starves,
+                hangs,
                 reads_slowly,
                 "the disk, link or CPU is slow; others will lead"
             );
