@@ -34,9 +34,15 @@ COUNTERS = (
     "elections_won",
     "peer_connections_total",
     "peer_dropped_frames_total",
+    "peer_failures_total",
     "peer_sent_bytes_total",
     "peer_writes_total",
 )
+BY_KIND = {
+    "peer_dials_total": "dials",
+    "peer_message_bytes_total": "bytes",
+    "peer_messages_total": "messages",
+}
 GAUGES = (
     "batch_period_seconds",
     "forwarded_requests",
@@ -50,6 +56,7 @@ GAUGES = (
     "replicas_unsure",
     "slow",
     "starved",
+    "timeout_stretch",
     "witness_sure",
 )
 SAMPLE = re.compile(r"^quorate_(\w+)(?:\{(.*)\})? (\S+)$", re.MULTILINE)
@@ -143,6 +150,8 @@ def read_metrics(page: str) -> tuple[Figures, dict[str, float]]:
         elif name.endswith("wait_seconds_bucket"):
             counters[f"{labels['stage']}<{float(labels['le']) * 1000:g}"] += int(value) - below
             below = int(value)
+        elif name in BY_KIND:
+            counters[f"{BY_KIND[name]}.{labels['kind']}"] += int(value)
         elif name in COUNTERS:
             counters[name] += int(value)
         elif name in GAUGES and value:

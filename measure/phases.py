@@ -123,6 +123,9 @@ def show_cores(servers: list[Record]) -> None:
             )
             print("  {}: {:.1f} ({:.1f}) + {:.1f}".format(thread, *cores))
         print("  in a second:", *(f"{name} {it[name] / seconds:.0f}," for name in meter.COUNTERS))
+        for what in meter.BY_KIND.values():
+            kinds = [(name, n) for name, n in it.most_common() if name.startswith(f"{what}.")]
+            print(f"  {what}:", *(f"{name.partition('.')[2]} {n:,}," for name, n in kinds))
         for lane in ("disk-log", "disk-witness"):
             jobs, threads = sum(buckets(it, lane)) / seconds, it[f"sum.{lane}"] / 1e6 / seconds
             print(f"  {lane}: {jobs:.0f} jobs a second, which held {threads:.1f} threads")

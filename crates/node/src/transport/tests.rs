@@ -19,6 +19,10 @@ impl Host for Recorder {
         to.extend_from_slice(frame);
     }
 
+    fn kind(_: &Bytes) -> &'static str {
+        "bytes"
+    }
+
     fn decode(bytes: &[u8]) -> std::io::Result<Bytes> {
         Ok(Bytes::copy_from_slice(bytes))
     }
