@@ -80,12 +80,13 @@ def proxy(cluster):
     """`alter(path, answer)` gives what the client sees, or `None` to drop the connection.
 
     The next `writes_to_delay` writes get no answer, and `deliver()` lets the last of them arrive.
+    It stands for the wire to one node, unless it `is_balancer`. Then a second copy gets the answer.
     """
     cluster = Cluster.load(cluster)
     with ThreadingHTTPServer(("127.0.0.1", 0), Relay) as proxy:
         proxy.node = urllib3.connection_from_url(f"http://{cluster.nodes[0].address}")
         proxy.peers, proxy.alter = set(), lambda path, answer: answer
-        proxy.writes_to_delay = 0
+        proxy.writes_to_delay, proxy.is_balancer = 0, False
         address = f"127.0.0.1:{proxy.server_port}"
         cluster.nodes = tuple(replace(node, address=address) for node in cluster.nodes)
         threading.Thread(target=proxy.serve_forever, args=[0.01]).start()

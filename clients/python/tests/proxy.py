@@ -28,7 +28,7 @@ class Relay(BaseHTTPRequestHandler):
         send = partial(self.server.node.urlopen, self.command, self.path, body, JSON)
         if body and self.server.writes_to_delay:
             self.server.writes_to_delay -= 1
-            self.server.deliver, answer = send, None
+            self.server.deliver, answer = send, send().json() if self.server.is_balancer else None
         else:
             answer = self.server.alter(self.path, send().json())
         if answer is None:
@@ -36,6 +36,8 @@ class Relay(BaseHTTPRequestHandler):
             return
         data = json.dumps(answer).encode()
         self.send_response(400 if "error" in answer else 200)
+        if not self.server.is_balancer:
+            self.send_header("Connection", "keep-alive, direct")
         self.send_header("Content-Length", str(len(data)))
         self.end_headers()
         self.wfile.write(data)

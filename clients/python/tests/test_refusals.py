@@ -46,6 +46,29 @@ def test_a_refusal_is_unknown_while_a_delayed_copy_may_arrive(
     assert [view.id for view in committee.pending().decisions] == [result.request.body.id]
 
 
+@each_way
+def test_a_refusal_is_unknown_at_once_if_a_balancer_may_have_made_a_copy(
+    open, proxy, proxied, committee, rotate, alice
+):
+    rotate(frozen=True)
+    proxy.is_balancer, proxy.writes_to_delay = True, 2
+    result = open(proxied, alice)
+    assert isinstance(result, Unknown) and result.code == "unsettled"
+    assert result.details["refusal"] == "frozen"
+    assert proxy.writes_to_delay == 1, "it was sent once"
+
+    rotate(frozen=False)
+    assert proxy.deliver().status == 200
+    assert [view.id for view in committee.pending().decisions] == [result.request.body.id]
+
+
+def test_a_refusal_that_cannot_clear_stands_behind_a_balancer(proxy, proxied, alice):
+    proxy.is_balancer = True
+    proxied.open(b"pay", alice, reference="may")
+    with pytest.raises(Refused, match="reference"):
+        proxied.open(b"pay more", alice, reference="may")
+
+
 def test_the_doubt_stays_with_a_request_that_is_sent_again_or_saved(cluster, proxy, proxied):
     proxy.writes_to_delay = 1
     with hurried(proxy):

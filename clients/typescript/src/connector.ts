@@ -24,5 +24,7 @@ export interface HttpRequest {
 
 export interface HttpAnswer {
   status: number;
+  /** The header `Connection`, if the host shows it. */
+  connection: string;
   body: AsyncIterable<Uint8Array>;
 }

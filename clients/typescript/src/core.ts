@@ -74,6 +74,13 @@ export function call<T>(operation: string, fields: object): T {
 }
 
 /** Names something that the core keeps while this lives. */
+interface Posted {
+  has_doubt: boolean;
+  connections: string[];
+  reply?: string;
+  failure?: Failure;
+}
+
 export interface Handle {
   toJSON(): number;
 }
@@ -187,13 +194,14 @@ export class Session {
     attempts.maySend = () => true;
     if (attempts.mustPause && !(await attempts.again(signal))) return "null";
     attempts.maySend = () => !ask.permit || this.now("is_good", { permit: ask.permit });
-    const posted: { has_doubt: boolean; reply?: string; failure?: Failure } = { has_doubt: false };
+    const posted: Posted = { has_doubt: false, connections: [] };
     attempts.mustPause = attempts.maySend();
     if (!attempts.mustPause) return JSON.stringify(posted);
     const onDoubt = () => (posted.has_doubt = true);
+    const onAnswer = (connection: string) => posted.connections.push(connection);
     try {
-      const body = ask.body ?? "";
-      posted.reply = await this.transport.send(ask.path, { body, attempts, signal, onDoubt });
+      const sending = { body: ask.body ?? "", attempts, signal, onDoubt, onAnswer };
+      posted.reply = await this.transport.send(ask.path, sending);
     } catch (error) {
       if (!(error instanceof Failure)) throw error;
       posted.failure = error;

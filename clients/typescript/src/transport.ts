@@ -44,6 +44,8 @@ export interface Sending extends Abortable {
   attempts?: Attempts;
   /** Hears of each attempt that may yet take effect. */
   onDoubt?: () => void;
+  /** Is given the header `Connection` of each answer. */
+  onAnswer?: (connection: string) => void;
   /** In place of those of the cluster file. */
   headers?: Record<string, string>;
   /** In place of the one that all requests share. */
@@ -233,6 +235,7 @@ export class Transport {
         body: body ?? null,
         signal: ending.signal,
       });
+      sending.onAnswer?.(answer.connection);
       const parts = decoded(answer.body);
       if (answer.status !== 200) throw failureIn(await whole(parts), origin, answer.status);
       for await (const part of parts) {

@@ -12,8 +12,8 @@ const BUSY = failure("unknown", "busy");
 const NOT_ADMITTED = failure("unknown", "not_admitted", { try_another_node: false });
 const FROZEN = failure("refused", "frozen", { epoch: 1 });
 
-async function proxied(t) {
-  const proxy = await startProxy(t, cluster);
+async function proxied(t, options) {
+  const proxy = await startProxy(t, cluster, options);
   const committee = await foundOn(proxy.client);
   const read = (path) => direct.session.transport.get(`/committees/${committee.name}${path}`);
   const history = async () => (await read("/history")).decisions.map((it) => it.id);
@@ -39,6 +39,18 @@ test("a refusal that can clear stands only if no copy may yet arrive", async (t)
   script("/votes", FROZEN, honest);
   const saved = JSON.stringify(await decision.signVote("approve", bob));
   assert.equal((await client.submit(JSON.parse(saved))).approvals, 1);
+});
+
+test("a refusal is unknown at once if a balancer may have made a copy", async (t) => {
+  const { script, committee, history } = await proxied(t, { isBalancer: true });
+  let deliver;
+  script("/decisions", async (send) => ((deliver = send), FROZEN), honest);
+  const opening = committee.open({ payload: "twice", noReference: true }, alice);
+  const told = await opening.catch((error) => error);
+  assert.ok(told instanceof Unknown);
+  assert.deepEqual([told.code, told.details.refusal, await history()], ["unsettled", "frozen", []]);
+  await deliver();
+  assert.equal((await history()).length, 1);
 });
 
 test("an aborted write is unknown, carries its request, and stays in doubt", async (t) => {

@@ -9,7 +9,8 @@ export const failure = (error, code, details = {}) => ({ error, code, message: c
 export const honest = (send) => send();
 export const lost = async (send) => void (await send());
 
-export async function startProxy(t, cluster) {
+/** It stands for the wire to one node, unless it `isBalancer`. */
+export async function startProxy(t, cluster, { isBalancer = false } = {}) {
   let [route, steps] = ["", [honest]];
   const server = createServer(async (request, answer) => {
     const { url, method } = request;
@@ -20,7 +21,10 @@ export async function startProxy(t, cluster) {
     const step = isScripted ? (steps.length > 1 ? steps.shift() : steps[0]) : honest;
     const given = typeof step === "function" ? await step(send).catch(() => undefined) : step;
     if (!given) return answer.destroy();
-    answer.writeHead(given.error ? 400 : 200);
+    answer.writeHead(
+      given.error ? 400 : 200,
+      isBalancer ? {} : { connection: "keep-alive, direct" },
+    );
     answer.end(typeof given === "string" ? given : JSON.stringify(given));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");

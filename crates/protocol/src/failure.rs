@@ -6,6 +6,10 @@ use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+/// The header `Connection` of a node's answer to a POST over HTTP/1.1. Whatever reads HTTP on the way rewrites that
+/// header. So if it arrives like this, no balancer can have given the request to another node as well.
+pub const DIRECT_CONNECTION: &str = "keep-alive, direct";
+
 /// Why a request is not done.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case")]

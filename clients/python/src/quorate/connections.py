@@ -11,7 +11,7 @@ import socket
 import ssl
 import weakref
 from collections import deque
-from collections.abc import Generator, Mapping
+from collections.abc import Callable, Generator, Mapping
 from contextlib import suppress
 from urllib.parse import urlsplit
 
@@ -33,7 +33,7 @@ class _Answer:
 
     def __init__(self) -> None:
         self.parts: list[bytes] = []
-        self.status = 0
+        self.status, self.connection = 0, ""
         self.has_length = self.is_whole = self.keeps_alive = False
         self.parser = HttpResponseParser(self)
 
@@ -41,7 +41,9 @@ class _Answer:
         if self.is_whole:
             raise ValueError("a second answer follows")
 
-    def on_header(self, name: bytes, _: bytes) -> None:
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if name.lower() == b"connection":
+            self.connection += value.decode("latin-1")
         self.has_length |= name.lower() in (b"content-length", b"transfer-encoding")
 
     def on_headers_complete(self) -> None:
@@ -94,9 +96,16 @@ class Node:
         _close_all(self._idle)
 
     def exchange(
-        self, target: str, body: bytes | None, timeout: float
+        self,
+        target: str,
+        body: bytes | None,
+        timeout: float,
+        on_answer: Callable[[str], None] = lambda _: None,
     ) -> Generator[tuple[int, bytes], None, None]:
-        """The status with each part of the answer. Any that takes `timeout` raises `OSError`."""
+        """The status with each part of the answer. Any that takes `timeout` raises `OSError`.
+
+        `on_answer` is given the header `Connection` of an answer that is whole.
+        """
         method, length = ("POST", f"Content-Length: {len(body)}\r\n") if body else ("GET", "")
         head = f"{method} {target} HTTP/1.1\r\nHost: {self.address}\r\n{self._headers}{length}\r\n"
         connection, answer = self._reuse() or self._connect(timeout), _Answer()
@@ -110,6 +119,7 @@ class Node:
                 part = answer.take(connection.recv(READ_BYTES))
                 if part or answer.is_whole:
                     yield answer.status, part
+            on_answer(answer.connection)
             is_reusable = answer.keeps_alive
         finally:
             del answer.parser  # Each refers to the other.

@@ -27,6 +27,17 @@ GLANCE_S = 3.0
 """As long as one node is waited for, so that a thaw is seen over a slow link too."""
 
 
+class Sent(Struct):
+    """What the attempts of one POST have shown."""
+
+    has_doubt: bool = False
+    """One of them may yet take effect."""
+    connections: list[str] = []
+    """The header `Connection` of each answer."""
+    reply: str | None = None
+    failure: Any = None
+
+
 class _Ask(Struct):
     path: str
     query: dict[str, Any]
@@ -167,16 +178,14 @@ class Task:
         left_s, self._unused_s = self._unused_s or next(self._posts, None), None
         if left_s is None:
             return b"null"
-        posted: dict[str, object] = {"has_doubt": False}
+        posted = Sent()
         if not may_send():
             # To pause again could spend the next permit too.
             self._unused_s = left_s
             return _encode(posted)
         try:
-            reply = self._transport.post(
-                it.path, body, left_s, lambda: posted.update(has_doubt=True), may_send
-            )
-            posted["reply"] = reply.decode(errors="replace")
+            reply = self._transport.post(it.path, body, left_s, posted, may_send)
+            posted.reply = reply.decode(errors="replace")
         except Failure as failure:
-            posted["failure"] = failure.body()
+            posted.failure = failure.body()
         return _encode(posted)

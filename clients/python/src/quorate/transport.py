@@ -17,7 +17,7 @@ from msgspec import Raw, Struct
 
 from .cluster import Cluster
 from .connections import Node, NotConnected
-from .core import call
+from .core import Sent, call
 from .encoding import from_json
 from .errors import ErrorBody, Failure, Invalid, Refused, Unknown
 from .nodes import Nodes
@@ -134,15 +134,15 @@ class Transport:
         path: str,
         body: str,
         within: float,
-        on_doubt: Callable[[], None],
+        sent: Sent,
         may_send: Callable[[], bool] = lambda: True,
     ) -> bytes:
-        """Calls `on_doubt` for each attempt that may yet take effect.
+        """Notes each attempt in `sent`.
 
         It asks `may_send` before each retry.
         """
         deadline = time.monotonic() + within
-        return bytes(self._call(path, body.encode(), Raw, deadline, 0, on_doubt, may_send))
+        return bytes(self._call(path, body.encode(), Raw, deadline, 0, sent, may_send))
 
     def events(self, path: str, **query: str) -> Generator[list[bytes], None, None]:
         """The data of one node's server-sent events, as many at a time as have come.
@@ -184,9 +184,10 @@ class Transport:
         kind: type[T],
         deadline: float,
         wait: float,
-        on_doubt: Callable[[], None] = lambda: None,
+        sent: Sent | None = None,
         may_send: Callable[[], bool] = lambda: True,
     ) -> T:
+        sent = sent or Sent()
         to_report: Failure | None = None
         turned_away: set[Node] = set()
         # A slow shard answers slowly, so an attempt that ran out of time gives the next one more.
@@ -197,7 +198,7 @@ class Transport:
             node, began = self._nodes.current, time.monotonic()
             shown = self._nodes.headers
             try:
-                answer = self._attempt(node, path, body, kind, wait + min(left, patience))
+                answer = self._attempt(node, path, body, kind, wait + min(left, patience), sent)
             except Failure as failure:
                 verdict = _judge(failure, body is not None, to_report)
                 if verdict.is_final:
@@ -205,8 +206,7 @@ class Transport:
                 to_report = failure if verdict.replaces_earlier else to_report
                 if not isinstance(failure, Unreached):
                     patience = max(patience, 2 * (time.monotonic() - began - wait))
-                    if verdict.leaves_doubt:
-                        on_doubt()
+                    sent.has_doubt |= verdict.leaves_doubt
                 if isinstance(failure, Refused):
                     turned_away.add(node)
                 elif failure.code == "disconnected":
@@ -232,13 +232,16 @@ class Transport:
             self._follow_at = time.monotonic() + FOLLOW_NODES_EVERY_S
             # The list is a hint, and the caller's own answer must not be lost for it.
             with suppress(Failure):
-                self._nodes.follow(self._attempt(node, "/network", None, Network, LONGEST_PAUSE_S))
+                view = self._attempt(node, "/network", None, Network, LONGEST_PAUSE_S, Sent())
+                self._nodes.follow(view)
 
-    def _attempt(self, node: Node, path: str, body: bytes | None, kind: type[T], limit: float) -> T:
+    def _attempt(
+        self, node: Node, path: str, body: bytes | None, kind: type[T], limit: float, sent: Sent
+    ) -> T:
         if self._closed:
             raise RuntimeError("the client is closed")
         try:
-            status, data = _whole(node.exchange("/v1" + path, body, limit))
+            status, data = _whole(node.exchange("/v1" + path, body, limit, sent.connections.append))
             if status == 200:
                 return from_json(data, kind)
             failure = from_json(data, ErrorBody).failure()

@@ -12,7 +12,7 @@ export function connector(): Connector {
     isScarce: true,
     async send({ origin, path, ...rest }) {
       const answer = await fetch(origin + path, { ...rest, redirect: "error", cache: "no-store" });
-      return { status: answer.status, body: chunksOf(answer) };
+      return { status: answer.status, connection: "", body: chunksOf(answer) };
     },
     // A browser does not say how far a request came.
     isUnreached: () => false,

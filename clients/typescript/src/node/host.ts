@@ -28,8 +28,8 @@ export function connector(authorities: () => string | undefined): Connector {
     async send({ origin, ...request }) {
       const pool = pools.get(origin) ?? new Pool(origin, { connect });
       pools.set(origin, pool);
-      const { statusCode, body } = await pool.request(request);
-      return { status: statusCode, body };
+      const { statusCode, headers, body } = await pool.request(request);
+      return { status: statusCode, connection: String(headers.connection ?? ""), body };
     },
     isUnreached: (error) => unreached.has(error as object),
     leave(origin) {

@@ -1,8 +1,8 @@
 //! Sends signed requests, and never reports a refusal that may not hold. [`Doubts`] says why.
 //!
-//! The host answers each POST with `{"has_doubt", "reply"}` or `{"has_doubt", "failure"}`. It has doubt
-//! if any of its attempts may yet take effect. Before each POST that follows an attempt it pauses, or
-//! answers `null` if its time is up. It answers with neither if the ask's permit lapsed before any attempt.
+//! The host answers each POST with `{"has_doubt", "connections", "reply"}`, or with a `"failure"` in place of the
+//! reply. It has doubt if any of its attempts may yet take effect. Before each POST that follows an attempt it
+//! pauses, or answers `null` if its time is up. It answers with neither if the ask's permit lapsed before any attempt.
 
 mod looks;
 
@@ -115,6 +115,9 @@ pub(super) struct Sending {
     guard: Option<Guard>,
     /// Some copy has had no answer. Otherwise the host may send it again as the only one.
     in_doubt: bool,
+    /// It was refused, and only a balancer can have made another copy. To send more would settle nothing.
+    #[serde(skip)]
+    is_refused_behind_proxy: bool,
     reply: Option<Box<RawValue>>,
     failure: Option<ErrorBody>,
 }
@@ -125,7 +128,15 @@ impl Sending {
         let in_doubt = !is_only_copy || doubts.holds(&request);
         // The task may be dropped while a copy is on its way.
         doubts.add(&request);
-        Self { write, request, guard, in_doubt, reply: None, failure: None }
+        Self {
+            write,
+            request,
+            guard,
+            in_doubt,
+            is_refused_behind_proxy: false,
+            reply: None,
+            failure: None,
+        }
     }
 
     fn is_settled(&self) -> bool {
@@ -159,6 +170,8 @@ impl Sending {
 #[derive(Deserialize)]
 struct Posted {
     has_doubt: bool,
+    /// The header `Connection` of each answer that it had.
+    connections: Vec<String>,
     /// The body as text, since it need not be JSON.
     reply: Option<String>,
     failure: Option<ErrorBody>,
@@ -219,9 +232,14 @@ pub(super) async fn submit(
         let is_first = !has_posted;
         (permits, has_posted) = (Permits::default(), true);
         let is_batch_refused = writes.len() > 1 && posted.failure.is_some();
+        // A balancer may have tried another node first, which still has its copy.
+        let is_proxied = posted.connections.iter().any(|it| it != DIRECT_CONNECTION);
         let (has_doubt, answers) = (posted.has_doubt, answers(&writes, posted));
         for (it, mut told) in unsettled.iter_mut().zip(answers) {
             it.in_doubt |= has_doubt;
+            it.is_refused_behind_proxy =
+                is_proxied && !it.in_doubt && told.as_ref().is_err_and(ErrorBody::is_refusal);
+            it.in_doubt |= is_proxied;
             // That is about the batch as a whole, and says nothing of a copy that was sent before.
             if let Err(why) = &mut told
                 && is_batch_refused
@@ -232,7 +250,9 @@ pub(super) async fn submit(
             }
             it.record(told);
         }
-        unsettled.retain(|it| !(it.is_settled() || is_first && it.is_forbidden()));
+        unsettled.retain(|it| {
+            !(it.is_settled() || it.is_refused_behind_proxy || is_first && it.is_forbidden())
+        });
         // A host that has stopped at the permit has already left the node that failed.
         elsewhere = !unsettled.is_empty() && permit.is_none_or(Permit::is_good);
         waiting.extend(unsettled);

@@ -1,21 +1,25 @@
 //! Opens streams to nodes, and carries their batches.
 
 use crate::{ClusterFile, ConfigError, NodeEntry};
-use futures_util::{TryFutureExt, stream};
+use futures_util::{Stream, TryFutureExt, stream};
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use quorate_api::pb::{
-    InboxQuery, NoticeBatch, RequestBatch, ResponseBatch, quorate_client::QuorateClient,
+    InboxQuery, NoticeBatch, RequestBatch, ResponseBatch, TaggedRequest,
+    quorate_client::QuorateClient,
 };
-use quorate_api::{NETWORK_HEADER, UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS, UNDERSTANDS_REASONS};
+use quorate_api::{
+    NETWORK_HEADER, UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS, UNDERSTANDS_REASONS, decode_request,
+};
 use quorate_dial::Names;
+use quorate_planted::planted;
 use quorate_protocol::NodeId;
 use rustls::{ClientConfig, pki_types::ServerName};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::sync::{Notify, oneshot};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tonic::metadata::MetadataMap;
 use tonic::transport::{Channel, Endpoint, Uri};
@@ -43,7 +47,7 @@ pub(super) struct Broken {
 /// How far a stream got.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Extent {
-    /// No connection was made, or a node of another network turned it away. No request was read.
+    /// No node has answered the stream, or one of another network turned it away. No write was sent.
     Unread,
     /// The node turned the client's credentials away before reading any request.
     Denied,
@@ -138,7 +142,7 @@ impl Dialer {
     async fn exchange(
         self,
         address: &str,
-        mut batches: UnboundedReceiver<RequestBatch>,
+        batches: UnboundedReceiver<RequestBatch>,
         extent: &mut Extent,
         is_arriving: Arc<AtomicBool>,
         deliver: impl Fn(ResponseBatch),
@@ -152,20 +156,44 @@ impl Dialer {
         let channel = (self.connect(address).await?)
             .map_response(move |response| response.map(|body| body.map_frame(note)));
         let mut client = QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
-        let requests = stream::poll_fn(move |cx| batches.poll_recv(cx));
+        let (tell_answered, answered) = oneshot::channel();
+        let requests = writing_after(answered, batches);
         let call = tonic::Request::from_parts(metadata, Extensions::new(), requests);
-        *extent = Extent::Open;
-        let answer = client.exchange(call).await.inspect_err(|status| match status.code() {
-            Code::Unauthenticated | Code::PermissionDenied => *extent = Extent::Denied,
-            Code::FailedPrecondition => *extent = Extent::Unread,
-            _ => {}
+        let answer = client.exchange(call).await.inspect_err(|status| {
+            if matches!(status.code(), Code::Unauthenticated | Code::PermissionDenied) {
+                *extent = Extent::Denied;
+            }
         });
         let mut responses = answer?.into_inner();
+        *extent = Extent::Open;
+        _ = tell_answered.send(());
         loop {
             deliver(responses.message().await?.ok_or("it ended the stream")?);
             is_arriving.store(false, Relaxed);
         }
     }
+}
+
+/// The batches of a stream, which stop before the first write until a node has `answered` the stream.
+///
+/// Up to then a balancer may give all that was sent to a second node, and the first could run a write that
+/// the second has refused. Once the balancer has passed the head of an answer on, it can repeat nothing.
+fn writing_after(
+    answered: oneshot::Receiver<()>,
+    batches: UnboundedReceiver<RequestBatch>,
+) -> impl Stream<Item = RequestBatch> {
+    let is_read =
+        |it: &TaggedRequest| decode_request(it.request.clone()).is_ok_and(|it| !it.is_write());
+    stream::unfold((batches, Some(answered)), move |(mut batches, mut awaited)| async move {
+        let batch = batches.recv().await?;
+        if let Some(answered) =
+            awaited.take_if(|it| !it.is_empty() || !batch.requests.iter().all(is_read))
+            && !planted!("client-writes-on-a-stream-that-may-be-repeated")
+        {
+            answered.await.ok()?;
+        }
+        Some((batch, (batches, awaited)))
+    })
 }
 
 fn metadata(file: &ClusterFile) -> Result<MetadataMap, ConfigError> {

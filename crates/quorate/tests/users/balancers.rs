@@ -1,9 +1,17 @@
 //! A client that reaches the fleet only through a load balancer, which its `cluster.toml` names.
 
-use crate::desk::{Desk, treasury};
-use quorate_client::ClusterFile;
+use crate::backup::connect;
+use crate::desk::{Desk, ONE_NODE, treasury};
+use crate::new_values::{Rpc, serve_before_node};
+use futures_util::{StreamExt, stream, stream::BoxStream};
+use quorate_api::pb::{self, quorate_client::QuorateClient, quorate_server::Quorate};
+use quorate_client::{Client, ClusterFile, Options};
+use quorate_protocol::{Failure, Open, Payload, Refusal};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use std::{io, thread};
+use tonic::{Request, Response, Status, Streaming, transport::Channel};
 
 const OUTSIDE: &str = "-c net/outside.toml";
 
@@ -73,4 +81,78 @@ fn the_cluster_file_keeps_its_balancer_as_the_roster_changes() {
     desk.json(&format!("quorate fleet rekey 2 dana.pub -k net/fleet/operator.key {OUTSIDE}"));
     assert!(desk.read("net/outside.toml").contains(desk.read("dana.pub").trim()));
     assert_eq!(addresses(&desk, "net/outside.toml"), [&*balancer; 3]);
+}
+
+/// Gives each stream to a silent node first, and then all that it has carried to a second, as nginx does with
+/// `grpc_next_upstream timeout non_idempotent`.
+struct Repeating {
+    node: QuorateClient<Channel>,
+    /// What the silent node has been given.
+    copies: Arc<Mutex<Vec<pb::RequestBatch>>>,
+}
+
+#[tonic::async_trait]
+impl Quorate for Repeating {
+    type ExchangeStream = BoxStream<'static, Result<pb::ResponseBatch, Status>>;
+    type InboxStream = BoxStream<'static, Result<pb::NoticeBatch, Status>>;
+
+    async fn call(&self, _: Request<pb::Request>) -> Result<Response<pb::Response>, Status> {
+        Err(Status::unimplemented("the client sends only batches"))
+    }
+
+    async fn exchange(&self, call: Request<Streaming<pb::RequestBatch>>) -> Rpc<pb::ResponseBatch> {
+        let (headers, _, batches) = call.into_parts();
+        let mut batches = batches.filter_map(|batch| std::future::ready(batch.ok()));
+        let silence = tokio::time::sleep(Duration::from_secs(1));
+        let early: Vec<_> = batches.by_ref().take_until(silence).collect().await;
+        self.copies.lock().unwrap().extend(early.clone());
+        let all = stream::iter(early).chain(batches);
+        let call = Request::from_parts(headers, Default::default(), all);
+        Ok(self.node.clone().exchange(call).await?.into_inner().boxed().into())
+    }
+
+    async fn inbox(&self, _: Request<pb::InboxQuery>) -> Rpc<pb::NoticeBatch> {
+        Err(Status::unimplemented("nobody follows one"))
+    }
+}
+
+#[test]
+fn an_open_that_was_called_refused_never_runs_though_a_balancer_repeated_its_stream() {
+    const QUORUM: &str = "--approve -k alice.key -k bob.key";
+    let (desk, copies) = (treasury(ONE_NODE), Arc::<Mutex<Vec<_>>>::default());
+    let kept = copies.clone();
+    let runtime =
+        serve_before_node(&desk, "balancer.toml", |node| Repeating { node, copies: kept });
+    let key =
+        quorate_keys::read_secret_key(desk.path("alice.key"), quorate_keys::no_passphrase).unwrap();
+    let committee = "treasury".parse().unwrap();
+    desk.json(&format!("quorate rotation propose treasury --freeze {QUORUM}"));
+    let told = runtime.block_on(async {
+        let live = connect(&desk, "net").committee(committee).await.unwrap();
+        let open = Open {
+            committee,
+            genesis: live.epoch.genesis(),
+            opener: key.public_key(),
+            terms: quorate_client::terms(&live, 600_000),
+            payload: Payload::default(),
+            reference: None,
+            rule: None,
+        };
+        let file = ClusterFile::load(desk.path("balancer.toml")).unwrap();
+        let minute = Duration::from_secs(60);
+        let patient = Options { deadline: minute, patience: minute, ..Options::default() };
+        Client::new(&file, patient).unwrap().open_without_reference(open.sign(&key)).await
+    });
+    assert!(matches!(told, Err(Failure::Refused(Refusal::Frozen { .. }))), "{told:?}");
+
+    desk.json(&format!("quorate rotation propose treasury --unfreeze {QUORUM}"));
+    let late = Vec::from_iter(copies.lock().unwrap().drain(..).flat_map(|it| it.requests));
+    let history = runtime.block_on(async {
+        let client = connect(&desk, "net");
+        for copy in late {
+            client.call(quorate_api::decode_request(copy.request).unwrap()).await;
+        }
+        client.history(committee, None, 100).await.unwrap()
+    });
+    assert_eq!(history.decisions, [], "it opened after it was refused");
 }

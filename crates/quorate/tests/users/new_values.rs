@@ -85,7 +85,7 @@ fn make_newer(response: &mut pb::Response) {
     }
 }
 
-type Rpc<T> = Result<Response<BoxStream<'static, Result<T, Status>>>, Status>;
+pub type Rpc<T> = Result<Response<BoxStream<'static, Result<T, Status>>>, Status>;
 
 #[tonic::async_trait]
 impl Quorate for Relay {
@@ -134,6 +134,15 @@ pub fn serve_relay(
     passes: fn(&quorate_protocol::Request) -> bool,
     alter: fn(&mut pb::Response),
 ) -> tokio::runtime::Runtime {
+    serve_before_node(desk, name, move |node| Relay { node, passes, alter })
+}
+
+/// As [`serve_relay`], for any service that stands before node 0.
+pub fn serve_before_node<S: Quorate>(
+    desk: &Desk,
+    name: &str,
+    service: impl FnOnce(QuorateClient<Channel>) -> S + Send + 'static,
+) -> tokio::runtime::Runtime {
     let (runtime, url) =
         (tokio::runtime::Runtime::new().unwrap(), desk.cluster().node(0).unwrap().http);
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
@@ -142,7 +151,7 @@ pub fn serve_relay(
     runtime.spawn(async move {
         let node = Endpoint::from_shared(url).unwrap();
         let node = QuorateClient::new(node.connect_lazy());
-        let service = TowerToHyperService::new(QuorateServer::new(Relay { node, passes, alter }));
+        let service = TowerToHyperService::new(QuorateServer::new(service(node)));
         while let Ok((socket, _)) = listener.accept().await {
             let (builder, service) = (Builder::new(TokioExecutor::new()), service.clone());
             tokio::spawn(

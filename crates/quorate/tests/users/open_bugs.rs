@@ -18,28 +18,6 @@ fn lines(desk: &Desk, file: &str) -> Vec<String> {
     text.lines().map(String::from).collect()
 }
 
-/// The relay stands for a balancer that has sent a copy to a silent node, and then tried another.
-#[test]
-#[should_panic(expected = "open bug Z51: ")]
-fn an_open_that_was_called_refused_never_runs_though_a_balancer_repeated_it() {
-    static COPY: Mutex<Option<Request>> = Mutex::new(None);
-    let desk = treasury(ONE_NODE);
-    let copies = |it: &Request| {
-        if let Request::Open(_) = it {
-            *COPY.lock().unwrap() = Some(it.clone());
-        }
-        true
-    };
-    let _balancer = serve_relay(&desk, "balancer.toml", copies, |_| ());
-    desk.json(&format!("quorate rotation propose treasury --freeze {QUORUM}"));
-    let (code, said) =
-        desk.run("quorate decision open treasury rent --reference may -c balancer.toml -y");
-    desk.json(&format!("quorate rotation propose treasury --unfreeze {QUORUM}"));
-    let copy = COPY.lock().unwrap().take().expect("it was sent");
-    let late = Runtime::new().unwrap().block_on(async { connect(&desk, "net").call(copy).await });
-    assert!(code != 3 || late.answer.is_err(), "open bug Z51: it opened after this: {said}");
-}
-
 #[test]
 #[should_panic(expected = "open bug Z53: ")]
 fn a_balancer_cannot_hide_an_approval_from_the_feed() {
