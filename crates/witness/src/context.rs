@@ -22,6 +22,8 @@ pub(crate) struct Context {
     pub now: u64,
     /// The fleet's level demands that every change is [announced](crate::gate) before it is revealed.
     pub announces_changes: bool,
+    /// At the fleet's level, an announcement may carry the [active mark](crate::ledger::active).
+    pub announces_marks: bool,
     pub rng: SmallRng,
     pub ledgers: Ledgers,
     pub fleet: Fleet,

@@ -27,8 +27,9 @@ pub enum Effect {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Event {
-    /// This published prefix has passed the gate, and the local copy holds it. Only its `active` part, which
-    /// a sure majority knows to be in force, may be revealed.
+    /// A sure majority has stored this published prefix, and the local copy holds it, so its seals should be
+    /// activated. Only its `active` part may be revealed. That has passed the gate, and a sure majority knows it to
+    /// be in force.
     Witnessed { shard: ShardId, ballot: Ballot, head: Head, active: Head },
     /// A witness has promised a higher ballot than the one published. A true leader sweeps again.
     Outbid { shard: ShardId },

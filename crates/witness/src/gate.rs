@@ -12,7 +12,7 @@
 mod marking;
 
 use quorate_protocol::ShardId;
-use quorate_protocol::ledger::Ballot;
+use quorate_protocol::ledger::{Ballot, Head};
 
 use crate::Error;
 use crate::context::Context;
@@ -35,6 +35,9 @@ pub(crate) struct Gate {
     poll: Poll,
     /// The prefix whose passage this gate announces. Everyone who answers has stored that it is witnessed.
     news: Option<Stamp>,
+    /// The [active mark](crate::ledger::active) that it spreads too, in place of a [`Marking`].
+    pub mark: Option<Head>,
+    pub opened_at: u64,
 }
 
 impl Gate {
@@ -44,14 +47,19 @@ impl Gate {
         let (stamp, news) = (offer.accepted, cx.announces_changes.then_some(offer.witnessed));
         // If all is witnessed already, the gate asks nobody, and so announces nothing.
         let news = news.filter(|it| *it < stamp);
-        Ok(Self { shard, stamp, ballot: stamp.ballot, poll: Poll::new(Ask::Accept(offer)), news })
+        let (ballot, poll) = (stamp.ballot, Poll::new(Ask::Accept(offer)));
+        Ok(Self { shard, stamp, ballot, poll, news, mark: None, opened_at: cx.now })
     }
 
-    /// Opens a gate that announces all that the local copy knows to be witnessed.
-    pub fn announcing(cx: &Context, shard: ShardId) -> Result<Self, Error> {
+    /// Opens a gate that announces all that the local copy knows to be witnessed, and that `mark` of it is active.
+    pub fn announcing(cx: &Context, shard: ShardId, mark: Option<Head>) -> Result<Self, Error> {
         let offer = cx.ledgers.offer(shard, u64::MAX)?;
         let (stamp, ballot) = (offer.witnessed, offer.accepted.ballot);
-        Ok(Self { shard, stamp, ballot, poll: Poll::new(Ask::Announce(offer)), news: Some(stamp) })
+        let poll = Poll::new(match mark {
+            Some(mark) => Ask::AnnounceActive { offer, mark },
+            None => Ask::Announce(offer),
+        });
+        Ok(Self { shard, stamp, ballot, poll, news: Some(stamp), mark, opened_at: cx.now })
     }
 
     /// Has this gate go the way by which the one before it has just passed, if that had to go round some nodes.
@@ -97,6 +105,7 @@ impl Gate {
             cx.broadcast(Ask::Announce(cx.ledgers.offer(shard, u64::MAX)?));
         }
         self.news.into_iter().for_each(|it| cx.ledgers.note_announced(shard, it));
+        self.mark.into_iter().for_each(|it| cx.ledgers.note_spread(shard, it.length));
         Ok(Some(Passage::Witnessed))
     }
 }

@@ -36,6 +36,9 @@ pub mod since {
     /// A record is reported only once most witnesses have stored that it is witnessed.
     pub const STORED_PASSAGE: Level = 8;
 
+    /// The wave that announces a record's passage may carry the active mark.
+    pub const ANNOUNCED_MARKS: Level = 9;
+
     /// Holds are records in the ledger, and no salvage has to guess them.
     pub const RECORDED_HOLDS: Level = 8;
 

@@ -31,6 +31,7 @@ fn holding(round: u64, records: &[Record]) -> Context {
     Context {
         now: 0,
         announces_changes: false,
+        announces_marks: false,
         rng: SmallRng::seed_from_u64(0),
         inheritance: Inheritance::of(&fleet, &ledgers),
         fleet,

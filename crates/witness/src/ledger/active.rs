@@ -43,6 +43,10 @@ pub(crate) fn shorter(one: Head, other: Head) -> Head {
     std::cmp::min_by_key(one, other, |it| it.length)
 }
 
+pub(crate) fn longer(one: Head, other: Head) -> Head {
+    std::cmp::max_by_key(one, other, |it| it.length)
+}
+
 impl Ledger {
     pub fn has_seals(&self) -> bool {
         self.directory.landmarks(0, u64::MAX).any(|it| *it == Record::Sealing)
@@ -62,7 +66,7 @@ impl Ledgers {
     /// Raises the mark to `head`, which the local copy must hold.
     pub fn raise_mark(&mut self, shard: ShardId, head: Head) {
         let mark = &mut self.ledgers[shard as usize].active.mark;
-        *mark = std::cmp::max_by_key(*mark, head, |it| it.length);
+        *mark = longer(*mark, head);
     }
 
     pub fn note_spread(&mut self, shard: ShardId, length: u64) {

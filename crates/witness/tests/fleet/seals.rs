@@ -6,7 +6,7 @@
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::{NodeId, ShardId};
 
-use crate::world::World;
+use crate::world::{Traffic, World};
 
 const LEADER: NodeId = 0;
 
@@ -79,4 +79,61 @@ fn a_majority_of_the_next_roster_knows_the_mark() {
             read_while_they_pause(&mut world, shard, &holders, after_ms);
         }
     }
+}
+
+/// A fleet whose one shard has sealed before, and whose gossip has nothing left to say.
+fn sealing(nodes: u32, sync_ms: fn(&mut rand::rngs::SmallRng) -> u64) -> World {
+    let mut world = World::founded(1, nodes, 1);
+    world.seal(0);
+    world.run(10_000);
+    (world.sync_ms, world.traffic) = (sync_ms, Traffic::default());
+    world
+}
+
+fn await_showing(world: &mut World, head: Head) -> u64 {
+    world.expect_within(2000, "the rotation", |it| it.shards[0].shown == head)
+}
+
+#[test]
+fn a_calm_rotation_takes_two_waves_with_a_seal_or_without() {
+    for rotate in [World::rotate, World::seal] {
+        let mut world = sealing(5, |_| 2);
+        let head = rotate(&mut world, 0);
+        assert_eq!(await_showing(&mut world, head), 2 * (1 + 2 + 1));
+        assert_eq!(world.traffic.messages, 2 * (4 + 4));
+    }
+}
+
+#[test]
+fn a_seal_is_activated_before_its_announcement_only_on_quick_disks() {
+    let disks: [fn(&mut _) -> u64; 2] = [|_| 50, |_| 200];
+    let waits = disks.map(|sync_ms| {
+        let mut world = sealing(5, sync_ms);
+        let head = world.seal(0);
+        world.expect_within(2000, "the activation", |it| it.shards[0].active() == head);
+        await_showing(&mut world, head)
+    });
+    assert_eq!(waits, [1 + 50 + 1, 1 + 1]);
+}
+
+/// The host is late with the activation, so the mark goes by itself, and is back before the announcement.
+#[test]
+fn a_seal_that_is_marked_still_waits_for_its_announcement() {
+    let mut world = sealing(5, |_| 50);
+    world.shards[0].holds_seals = true;
+    let head = world.seal(0);
+    world.run(60);
+    world.activate(0);
+    assert_eq!(world.shards[0].active(), head);
+    assert!(60 + await_showing(&mut world, head) >= 2 * (1 + 50 + 1));
+}
+
+#[test]
+fn the_mark_that_an_announcement_has_carried_outlasts_the_leader() {
+    let mut world = sealing(5, |_| 2);
+    let head = world.seal(0);
+    await_showing(&mut world, head);
+    let leader = world.shards[0].leader.unwrap();
+    world.stop(leader);
+    assert_eq!(world.refresh((leader + 1) % 5, 0), Some(head));
 }

@@ -32,6 +32,8 @@ struct Drill {
     deed: Deed,
     /// The copy has the machines' memory, so it begins no generation either.
     resumes: bool,
+    /// The shard seals its rotations, and activates them beside their announcement.
+    seals: bool,
     copy_rotations: u32,
     copy_restarts: u32,
 }
@@ -82,7 +84,9 @@ impl Script {
 impl Drill {
     fn run(self) {
         let rng = &mut SmallRng::seed_from_u64(self.seed);
-        let mut script = Script::seeded(Scenario::calm(self.nodes, 3, 1), self.seed);
+        let mut scenario = Scenario::calm(self.nodes, 3, 1);
+        scenario.tuning.always_seals = self.seals;
+        let mut script = Script::seeded(scenario, self.seed);
         let all = script.others(&[]);
         let item = script.open(0, 3_600_000);
         script.world.sleep(3000);
@@ -137,7 +141,8 @@ impl Drill {
 
 fn each_drill(deed: Deed, resumes: bool) {
     for seed in 0..4 {
-        Drill { seed, nodes: 5, deed, resumes, copy_rotations: 1, copy_restarts: 0 }.run();
+        let (copy_rotations, copy_restarts) = (1, 0);
+        Drill { seed, nodes: 5, deed, resumes, seals: false, copy_rotations, copy_restarts }.run();
     }
 }
 
@@ -174,9 +179,21 @@ fn no_random_copy_wins_over_its_original() {
             nodes: pick(rng, &[5, 7, 9]),
             deed: pick(rng, &[Rotation, RotationInACrowd, RotationThatIsOnlyRead, Withdrawal]),
             resumes,
+            seals: false,
             copy_rotations: rng.random_range(resumes.into()..3),
             copy_restarts: rng.random_range(0..3),
         }
         .run()
+    });
+}
+
+/// Where the replicas' witnesses are slow, the mark leaves after the announcement, and overtakes it.
+#[test]
+fn no_random_copy_wins_over_a_seal_that_was_activated_before_its_announcement() {
+    super::random::play_each("0..40", |seed| {
+        let rng = &mut SmallRng::seed_from_u64(!seed);
+        let (nodes, resumes) = (pick(rng, &[5, 7, 9]), rng.random_bool(0.3));
+        let deed = pick(rng, &[Deed::Rotation, Deed::RotationInACrowd]);
+        Drill { seed, nodes, deed, resumes, seals: true, copy_rotations: 1, copy_restarts: 0 }.run()
     });
 }
