@@ -201,8 +201,7 @@ class Server(Machine):
             return self.freeze([pids[id] for id in self.frozen() & pids.keys()])
         since, until = self.span()
         with self.probing(since, until) as probes:
-            sleep_until(since - 0.5)
-            record = meter.Meter(self.args.kit, statuses).load(until)
+            record = meter.Meter(self.args.kit, statuses).load(since, until, self.args.watch)
         meter.write(self.result("server"), record | {"probes": probes, "began": self.args.at})
         if ended := [it["id"] for it in self.statuses() if not it["pid"]]:
             sys.exit(f"nodes {ended} ended during the run")
@@ -413,6 +412,7 @@ def arguments() -> argparse.Namespace:
     step.add_argument("--seconds", type=int, default=40)
     step.add_argument("--scale", type=float, default=1)
     step.add_argument("--threads", type=int, default=2, help="lanes of each generator")
+    step.add_argument("--watch", action="store_true", help="scrape the replicas in each second")
     step.add_argument("--freeze", type=int, help="the second at which to freeze a bare minority")
     steps.add_parser("check", parents=[here]).add_argument("name")
     step = steps.add_parser("report")

@@ -1,9 +1,9 @@
 """Records what one machine of a fleet does with its time. `fleet.py` runs it, and `phases.py`
 reads the records.
 
-A record has three parts. `ticks` has what the machine and its replicas did in each second, `whole`
-has what every node and every other program did in the whole span, and `probes` has the round
-trips and syncs of a bystander. Times are in microseconds.
+A record has three parts. `ticks` has what the machine did in each second, and its replicas too if
+the run is watched. `whole` has what every node and every other program did in the whole span, and
+`probes` has the round trips and syncs of a bystander. Times are in microseconds.
 """
 
 import json
@@ -25,6 +25,8 @@ from typing import Any
 
 ECHO_PORT = 7998
 PROBE_GAP_S = 0.1
+SCRAPE_BEFORE_S = 4
+SCRAPE_AFTER_S = 3
 TICK_US = 1_000_000 // os.sysconf("SC_CLK_TCK")
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 DISK_FIELDS = {"writes": 7, "sectors": 9, "write_ms": 10, "busy_ms": 12, "flushes": 18}
@@ -105,17 +107,18 @@ class Node:
     token: str
 
     def threads(self) -> Figures:
-        """How long each kind of thread has run, run in the kernel, and waited for a core."""
+        """Each kind of thread's wakes, and its time running, in the kernel and waiting to run."""
         it: Figures = Counter()
         with suppress(OSError):
             for task in Path(f"/proc/{self.pid}/task").iterdir():
                 with suppress(OSError):
                     name, _, kernel = cpu_of(task / "stat")
                     name = "loop" if task.name == str(self.pid) else name
-                    ran, waited, _ = map(int, (task / "schedstat").read_text().split())
+                    ran, waited, wakes = map(int, (task / "schedstat").read_text().split())
                     it[f"ran.{name}"] += ran // 1000
                     it[f"runnable.{name}"] += waited // 1000
                     it[f"kernel.{name}"] += kernel
+                    it["wakes"] += wakes
         return it
 
     def look(self) -> tuple[Figures, dict[str, float]] | None:
@@ -126,9 +129,7 @@ class Node:
         except (OSError, HTTPException):
             self.link.close()
             return None
-        counters, gauges = read_metrics(page)
-        counters.update(self.threads())
-        return counters, gauges
+        return read_metrics(page)
 
 
 def read_metrics(page: str) -> tuple[Figures, dict[str, float]]:
@@ -184,16 +185,31 @@ class Meter:
     def having(self, gauge: str) -> list[int]:
         return [id for id, it in self.gauges.items() if gauge in it]
 
-    def load(self, until: float) -> Record:
-        """Only the replicas are looked at in each second, which keeps the meter's cost low."""
+    def load(self, since: float, until: float, is_watched: bool) -> Record:
+        """A scrape disturbs a node, so the scrapes come before and after the measured span.
+
+        The threads are read for just that span. The other counters cover `counted_s` of load.
+        A watched run also scrapes the replicas in each second.
+        """
+        time.sleep(max(0, since - SCRAPE_BEFORE_S - time.time()))
+        counted_s = until - time.time()
         self.look(list(self.nodes))
-        began, counters, programs = time.time(), dict(self.counters), of_programs()
-        self.look(self.having("replicas"))
-        ticks = tick(1, lambda: time.time() >= until, lambda: self.look(self.having("replicas")))
+        counters, watched = dict(self.counters), self.having("replicas") if is_watched else []
+        time.sleep(max(0, since - time.time()))
+        self.look(watched)
+        began, programs = time.time(), of_programs()
+        threads = {id: it.threads() for id, it in self.nodes.items()}
+        ticks = tick(1, lambda: time.time() >= until, lambda: self.look(watched))
         programs, span_s = of_programs() - programs, time.time() - began
+        threads = {id: it.threads() - threads[id] for id, it in self.nodes.items()}
+        time.sleep(SCRAPE_AFTER_S)
         self.look(list(self.nodes))
-        nodes = {id: dict(it - counters[id]) | self.gauges[id] for id, it in self.counters.items()}
-        return {"ticks": ticks, "whole": {"s": span_s, "nodes": nodes, "programs": programs}}
+        nodes = {
+            id: dict(it - counters[id]) | dict(threads[id]) | self.gauges[id]
+            for id, it in self.counters.items()
+        }
+        whole = {"s": span_s, "counted_s": counted_s, "nodes": nodes, "programs": programs}
+        return {"ticks": ticks, "whole": whole}
 
     def boot(self, began: float, machine: Figures, programs: Figures, limit_s: float) -> Record:
         """Until every node has been ready. `began` and the counters are from before their start."""
@@ -210,7 +226,11 @@ class Meter:
 
         ticks = tick(0.25, lambda: not unready() or time.time() > began + limit_s, look, machine)
         whole = {"s": time.time() - began, "programs": of_programs() - programs}
-        nodes = {id: dict(it) | self.gauges[id] for id, it in self.counters.items()}
+        whole["counted_s"] = whole["s"]
+        nodes = {
+            id: dict(it + self.nodes[id].threads()) | self.gauges[id]
+            for id, it in self.counters.items()
+        }
         return {"ticks": ticks, "whole": whole | {"nodes": nodes}, "began": began, "firsts": firsts}
 
 

@@ -107,6 +107,7 @@ def show_probes(servers: list[Record]) -> None:
 
 def show_cores(servers: list[Record]) -> None:
     seconds = sum(it["whole"]["s"] for it in servers) / len(servers)
+    counted = sum(it["whole"]["counted_s"] for it in servers) / len(servers)
     programs = total(it["whole"]["programs"] for it in servers).most_common(8)
     print("Cores by program:", ", ".join(f"{it} {us / 1e6 / seconds:.1f}" for it, us in programs))
     nodes = [node for it in servers for node in it["whole"]["nodes"].values()]
@@ -122,12 +123,13 @@ def show_cores(servers: list[Record]) -> None:
                 it[f"{what}.{thread}"] / 1e6 / seconds for what in ("ran", "kernel", "runnable")
             )
             print("  {}: {:.1f} ({:.1f}) + {:.1f}".format(thread, *cores))
-        print("  in a second:", *(f"{name} {it[name] / seconds:.0f}," for name in meter.COUNTERS))
+        print(f"  wakes of one in a second: {it['wakes'] / len(some) / seconds:.0f}")
+        print("  in a second:", *(f"{name} {it[name] / counted:.0f}," for name in meter.COUNTERS))
         for what in meter.BY_KIND.values():
             kinds = [(name, n) for name, n in it.most_common() if name.startswith(f"{what}.")]
             print(f"  {what}:", *(f"{name.partition('.')[2]} {n:,}," for name, n in kinds))
         for lane in ("disk-log", "disk-witness"):
-            jobs, threads = sum(buckets(it, lane)) / seconds, it[f"sum.{lane}"] / 1e6 / seconds
+            jobs, threads = sum(buckets(it, lane)) / counted, it[f"sum.{lane}"] / 1e6 / counted
             print(f"  {lane}: {jobs:.0f} jobs a second, which held {threads:.1f} threads")
         beats = Counter(1000 * node.get("batch_period_seconds", 0) for node in some)
         print("  beats:", dict(beats))
@@ -235,7 +237,7 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("folders", nargs="+", type=Path)
-    parser.add_argument("--seconds", action="store_true", help="also show each second of a play")
+    parser.add_argument("--seconds", action="store_true", help="also show each second of a watched play")
     args = parser.parse_args()
     servers, generators = (
         [meter.read(it) for folder in args.folders for it in folder.glob(f"*.{role}")]
