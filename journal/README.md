@@ -183,6 +183,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The floor at level 7, and the offline migration](fleet/the-floor-at-level-7.md): Nodes run only at levels 7 and 8, and still read every earlier format. Older data is refused until `quorate cluster migrate` has shown what level 7 will hold and taken the operator's word for the disk. No new node can raise a fleet by accident.
 - [The tags and layouts of level 8](fleet/the-tags-of-level-8.md): One table of every number that level 8 takes or reserves. Several features change formats in one release, and a tag that is hashed or stored can never be given again.
 - [Three levels at once](fleet/three-levels-at-once.md): Release 0.11.0 adds level 9 and still runs at level 7, where each earlier release spoke only two levels.
+- [3,000 nodes at level 9](fleet/three-thousand-at-level-9.md): The runs on 100 machines that guided this level's work on speed.
 - [Upgrading a real fleet from 0.7.0](fleet/upgrading-from-070.md): Both the documented upgrade and a wrong one lost nothing, but the next scheduled backup destroyed the way back.
 - [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
 - [Witnesses: one replicated ledger for each shard](fleet/witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
@@ -800,7 +801,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y114: a silent shard held up a signer's single run](clients/bugs/y114-a-silent-shard-held-up-a-single-run.md): The cure of V23 let one shard take all the places for fetches. No release had this bug.
 - [Z1: A stopped decision was paid on the receipt of a node that had left](clients/bugs/z1-a-departed-nodes-receipt-was-paid.md)
 - [Z50: an edited export is called complete, though it lacks an approval](clients/bugs/z50-an-edited-export-lacks-an-approval.md): Fixed for a minority of wrong clocks. A list that was signed under one fast clock, beside one dead node, vouched for a time that had yet to come. It now signs the time of the log.
-- [Z51: an open that was called refused runs later](clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md): Open. A client takes its first attempt for the only copy, though a balancer may have repeated it.
+- [Z51: an open that was called refused ran later](clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md): A client took its first attempt for the only copy, though a balancer may have repeated it. A stream now carries no write until it is too late to repeat the stream, and an answer over HTTP/1.1 shows whether anything has read it on the way.
 - [Z52: a payment began 3 s after a freeze](clients/bugs/z52-a-payment-after-a-stalled-volume.md): The volume of the executor's state stalled in the middle of a launch, after the permit's last check.
 - [Z53: a balancer hides an approval, and a payer of 0.9.0 pays a key that left](clients/bugs/z53-a-hidden-approval-and-an-old-payer.md): Open. The feed's pages are not signed, and a committee that is stamped at level 7 misleads the payers of 0.9.0.
 - [Z54: the page took a failed read for an empty list](clients/bugs/z54-the-page-took-a-failed-read-for-an-empty-list.md)

@@ -237,7 +237,9 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("folders", nargs="+", type=Path)
-    parser.add_argument("--seconds", action="store_true", help="also show each second of a watched play")
+    parser.add_argument(
+        "--seconds", action="store_true", help="also show each second of a watched play"
+    )
     args = parser.parse_args()
     servers, generators = (
         [meter.read(it) for folder in args.folders for it in folder.glob(f"*.{role}")]
