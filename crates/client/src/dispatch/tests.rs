@@ -1,6 +1,8 @@
 //! Tunnels and slow links, with no node.
 
 use super::*;
+use crate::NodeEntry;
+use quorate_protocol::Payload;
 use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::fleet::Node;
 use quorate_protocol::reply::{NetworkView, ShardView};
@@ -128,32 +130,55 @@ fn a_removed_node_is_passed_over_though_it_still_holds_the_shard() {
     }
 }
 
+/// A client of three nodes that never speak, whose `request` has moved enough and is out on node 0.
+fn with_moved_job(mute: &TcpListener, request: Request) -> Dispatcher {
+    let mut file = file(&mute.local_addr().unwrap().to_string());
+    file.nodes = Vec::from_iter((0..3).map(|id| NodeEntry { id, ..file.nodes[0].clone() }));
+    let mut dispatcher = Dispatcher::new(
+        Dialer::new(&file).unwrap(),
+        Routes::new(&file, None, 1),
+        Options::default(),
+        Arc::default(),
+        Omissions::default(),
+        unbounded_channel().0,
+    );
+    let mut job = Job::new(request, Some(0), Sink::Nobody, dispatcher.now, Duration::from_secs(60));
+    job.stalls = MAX_MOVES;
+    dispatcher.attempt(job);
+    dispatcher
+}
+
+/// Ticks until node 0, which has never been heard, counts as silent.
+fn wait_out_patience(dispatcher: &mut Dispatcher) {
+    let patience = Options::default().patience.div_duration_f32(TICK).round() as u32;
+    (0..=3 * patience).for_each(|_| dispatcher.tick());
+}
+
 #[tokio::test]
-#[should_panic(expected = "open bug Z82: ")]
 async fn a_small_request_leaves_a_silent_node_however_often_it_has_moved() {
     let mute = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut file = file(&mute.local_addr().unwrap().to_string());
-    file.nodes.push(file.nodes[0].clone());
-    file.nodes[1].id = 1;
-    let stays_after = |stalls| {
-        let (dialer, routes) = (Dialer::new(&file).unwrap(), Routes::new(&file, None, 1));
-        let mut dispatcher = Dispatcher::new(
-            dialer,
-            routes,
-            Options::default(),
-            Arc::default(),
-            Omissions::default(),
-            unbounded_channel().0,
-        );
-        let (read, life) =
-            (Request::Committee { committee: "a".parse().unwrap() }, Duration::from_secs(60));
-        let mut job = Job::new(read, Some(0), Sink::Nobody, dispatcher.now, life);
-        job.stalls = stalls;
-        dispatcher.attempt(job);
-        assert!(dispatcher.link(0).has_jobs());
-        dispatcher.leave(0);
-        dispatcher.link(0).has_jobs()
-    };
-    assert!(!stays_after(0));
-    assert!(!stays_after(MAX_MOVES), "open bug Z82: it stays with its third node");
+    for (payload_bytes, stays) in [(0, false), (SMALL_BYTES, true)] {
+        let mut open = backlog::tests::open(0, Instant::now()).request.clone();
+        if let Request::Open(open) = &mut open {
+            open.body.payload = Payload(vec![0; payload_bytes].into());
+        }
+        let mut dispatcher = with_moved_job(&mute, open.clone());
+        dispatcher.link(1).vigil.note_heard();
+        wait_out_patience(&mut dispatcher);
+        assert_eq!(dispatcher.link(0).has_jobs(), stays);
+        assert_eq!(dispatcher.doubts.holds(&open), !stays, "the copy that it left may yet arrive");
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_hears_nobody_sends_no_more_copies_until_a_node_answers_its_greeting() {
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut dispatcher = with_moved_job(&mute, Request::Network);
+    for links in [2, 3] {
+        wait_out_patience(&mut dispatcher);
+        assert_eq!((dispatcher.links.len(), dispatcher.link(0).has_jobs()), (links, true));
+    }
+    dispatcher.link(2).vigil.note_heard();
+    dispatcher.tick();
+    assert!(!dispatcher.link(0).has_jobs());
 }

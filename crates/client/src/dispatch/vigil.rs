@@ -13,7 +13,7 @@ const PIECE_TICKS: u32 = (2000 / TICK.as_millis()) as u32;
 const MOST_DOUBLINGS: u32 = 4;
 /// How much of a quicker round trip is believed. A slower one is believed at once.
 const SMOOTHING: f32 = 0.125;
-/// How much of a slow moment is forgotten in each tick in which the node is heard unasked.
+/// How much of a slow moment is forgotten in each tick in which the node is heard unasked, or owes nothing.
 const FADING: f32 = 0.02;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -95,13 +95,22 @@ impl Vigil {
             (None, _) => self.to_node.add(self.silent / 2),
             (_, Some(age)) => self.to_node.add(age),
             // A busy stream is never probed, and one that only waits times nothing either.
-            (Some(ticks), None) if self.silent > 0 => {
-                self.to_node.0 = Some(ticks - FADING * (ticks - self.nearest.unwrap_or(ticks)));
-            }
+            (Some(_), None) if self.silent > 0 => self.fade(),
             _ => {}
         }
         self.nearest = self.nearest.into_iter().chain(self.to_node.0).reduce(f32::min);
         self.silent = 0;
+    }
+
+    fn fade(&mut self) {
+        if let Some((ticks, nearest)) = self.to_node.0.as_mut().zip(self.nearest) {
+            *ticks -= FADING * (*ticks - nearest);
+        }
+    }
+
+    /// Whether the node has been heard, and has not fallen silent since.
+    pub fn is_answering(&self, patience: u32) -> bool {
+        self.to_node.0.is_some() && self.silent <= self.to_node.limit(patience)
     }
 
     /// Part of a batch has come.
@@ -141,6 +150,9 @@ impl Vigil {
         self.fruitless = count(self.fruitless, owed.prompt);
         self.idle = count(self.idle, !owed.any);
         self.downloading = self.downloading.saturating_sub(1);
+        if !owed.any {
+            self.fade();
+        }
         let ages = self.probed.iter_mut().chain(self.timed.iter_mut().map(|(_, age)| age));
         ages.for_each(|age| *age = age.saturating_add(1));
 
@@ -216,6 +228,22 @@ mod tests {
                 vigil.tick(PATIENCE, WAITING, || Some(0));
             }
             vigil.note_heard();
+            assert_eq!(first_alarm(&mut vigil, 9999), Some(expected));
+        }
+    }
+
+    #[test]
+    fn an_idle_stream_forgets_a_stall_but_not_its_distance() {
+        for (round_trip, expected) in [(0, 11), (15, 41)] {
+            let mut vigil = connected(round_trip);
+            for _ in 0..110 {
+                vigil.tick(PATIENCE, WAITING, || Some(0));
+                vigil.wants_probe(PATIENCE);
+            }
+            vigil.note_heard();
+            for _ in 0..300 {
+                vigil.tick(PATIENCE, Owed { any: false, prompt: false }, || None);
+            }
             assert_eq!(first_alarm(&mut vigil, 9999), Some(expected));
         }
     }
