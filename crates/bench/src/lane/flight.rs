@@ -342,11 +342,14 @@ impl Lane<'_> {
             *self.measures.failures.entry(code).or_default() += 1;
         }
         match (task, failure) {
+            // Unless it is told to shed, the client says `not_admitted` only of an overload that lasts.
             (Task::Submit(slot), Failure::Unknown(why))
-                if why.asks_to_back_off()
-                    && self.plan.shed
+                if (why == Unknown::SHED || self.plan.shed && why.asks_to_back_off())
                     && self.items[slot].subject() == Subject::Decision =>
             {
+                if !self.plan.shed {
+                    self.end_wait(tag);
+                }
                 let Flight { due, .. } = self.flights.remove(tag);
                 self.handle_news(task, slot, due, News::Nothing);
                 self.let_go(slot);
