@@ -28,7 +28,7 @@ export class Nodes {
   leave(origin: string): void {
     const order = [...new Set(this.#origins.values())];
     if (origin !== this.current) return;
-    this.current = order[(order.indexOf(origin) + 1) % order.length] ?? origin;
+    this.current = order[(order.indexOf(origin) + strideOf(order.length)) % order.length] ?? origin;
   }
 
   /** The file's address for a node stands until that node moves, since it may be a tunnel's. */
@@ -54,6 +54,17 @@ export class Nodes {
     const isPlain = !this.#alwaysTls && LOOPBACK.test(urlOf(`http://${address}`).hostname);
     return urlOf(`${isPlain ? "http" : "https"}://${address}`).origin;
   }
+}
+
+/**
+ * How far on the next node is. Nodes with adjacent ids share a machine, and fail together. The golden
+ * section keeps any few steps far apart, and with no common factor they reach every node.
+ */
+function strideOf(count: number): number {
+  const gcd = (a: number, b: number): number => (b === 0 ? a : gcd(b, a % b));
+  let stride = Math.max(1, Math.floor(0.382 * count));
+  while (gcd(stride, count) !== 1) stride += 1;
+  return stride;
 }
 
 export function secureOrigin(text: string): string {

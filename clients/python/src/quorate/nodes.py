@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import itertools
+import math
 import random
 import ssl
 import threading
@@ -18,6 +20,15 @@ HEADERS = {
     "User-Agent": "quorate-python",
     "Quorate-Understands": "holds, reasons",
 }
+
+
+def _stride(count: int) -> int:
+    """How far on the next node is. Nodes with adjacent ids share a machine, and fail together.
+
+    The golden section keeps any few steps far apart, and with no common factor they reach every node.
+    """
+    strides = itertools.count(max(1, int(0.382 * count)))
+    return next(it for it in strides if math.gcd(it, count) == 1)
 
 
 class Nodes:
@@ -48,7 +59,7 @@ class Nodes:
             # Threads that fail on one node together must not each skip another.
             if self.current is node:
                 order = list(self._by_id.values())
-                self.current = order[(order.index(node) + 1) % len(order)]
+                self.current = order[(order.index(node) + _stride(len(order))) % len(order)]
 
     def follow(self, network: Network) -> None:
         """Takes up the nodes that joined or moved, and drops those that were removed.
