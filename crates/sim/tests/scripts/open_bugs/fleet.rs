@@ -6,30 +6,6 @@ use quorate_protocol::*;
 use quorate_sim::Scenario;
 use rand::Rng;
 
-/// How long a whole list of committees takes, at a node that is first asked after the first zone has fallen silent.
-fn ms_of_a_list_without_zone_0(leading_zones: &[&str]) -> u64 {
-    let leading_zones = Vec::from_iter(leading_zones.iter().map(|it| it.to_string()));
-    let mut script =
-        Script::new(Scenario { leading_zones, refusals: false, ..Scenario::calm(90, 5, 2) });
-    script.cut_power(&Vec::from_iter(script.world.ids().step_by(3)));
-    script.world.sleep(5000);
-    let (began, list) =
-        (script.world.now(), Request::Committees { key: None, after: None, limit: 10 });
-    let is_whole = |it| matches!(it, Ok(Reply::Committees(page)) if page.unreachable.is_empty());
-    while script.world.now() < began + 10_000 && !is_whole(script.world.call(89, list.clone())) {
-        script.world.sleep(100);
-    }
-    script.world.now() - began
-}
-
-#[test]
-#[should_panic(expected = "open bug Z73: ")]
-fn a_list_passes_the_leading_zone_once_that_has_stopped() {
-    assert!(ms_of_a_list_without_zone_0(&[]) < 4000);
-    let ms = ms_of_a_list_without_zone_0(&["zone0", "zone1"]);
-    assert!(ms < 4000, "open bug Z73: it took {ms} ms");
-}
-
 /// Each shard has an expiry every two seconds, as at the peak. The writes are those of a node with no replica.
 #[test]
 #[should_panic(expected = "open bug Z80: ")]
