@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::NodeEntry;
-use quorate_protocol::Payload;
 use quorate_crypto::{Hash, SecretKey};
+use quorate_protocol::Payload;
 use quorate_protocol::fleet::Node;
 use quorate_protocol::reply::{NetworkView, ShardView};
 use quorate_protocol::stream::FeedQuery;
@@ -148,10 +148,10 @@ fn with_moved_job(mute: &TcpListener, request: Request) -> Dispatcher {
     dispatcher
 }
 
-/// Ticks until node 0, which has never been heard, counts as silent.
+/// Ticks until a node that has never been heard counts as silent, and once more.
 fn wait_out_patience(dispatcher: &mut Dispatcher) {
     let patience = Options::default().patience.div_duration_f32(TICK).round() as u32;
-    (0..=3 * patience).for_each(|_| dispatcher.tick());
+    (0..3 * patience + 2).for_each(|_| dispatcher.tick());
 }
 
 #[tokio::test]

@@ -134,6 +134,37 @@ async fn a_caller_hears_not_admitted_only_if_no_try_was() {
     }
 }
 
+/// The deadline is a year off, so only the client's own verdict can end these.
+#[tokio::test]
+async fn in_a_lasting_overload_an_open_ends_as_not_admitted_only_if_no_try_was() {
+    for (said, heard) in [(Unknown::SHED, Unknown::SHED), (Unknown::Busy, Unknown::Busy)] {
+        let cluster = Cluster::of(1).await;
+        let first = Request::Open(open(1).into());
+        let (watched, tries) = (first.clone(), AtomicU32::new(0));
+        cluster.answer(move |request| {
+            let is_said = *request == watched && tries.fetch_add(1, SeqCst) == 0;
+            Some(Err(if is_said { said.clone() } else { Unknown::SHED }.into()))
+        });
+        let options = Options { deadline: Duration::MAX, ..patient() };
+        let client = Client::new(&cluster.file, options).unwrap();
+        client.network().await.unwrap();
+        let (sender, _answers) = client.bulk();
+        let flood = async {
+            let request = Request::Open(open(0).into());
+            cluster.nodes[0].mock.until_seen(1).await;
+            loop {
+                sender.submit([Submission { tag: 0, request: request.clone(), via: None }]);
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            response = client.call(first) => assert_eq!(response.answer, Err(heard.into())),
+            () = flood => {}
+            () = tokio::time::sleep(DEADLINE) => panic!("the open is still kept"),
+        }
+    }
+}
+
 #[tokio::test]
 async fn the_deadline_ends_a_request_with_its_most_telling_obstacle() {
     let cluster = Cluster::of(1).await;
