@@ -6,7 +6,10 @@ import { Nodes } from "../dist/nodes.js";
 
 /** The ids of as many tries as there are nodes. */
 function tried(count) {
-  const listed = Array.from({ length: count }, (_, id) => ({ id, address: `127.0.0.1:${1000 + id}` }));
+  const listed = Array.from({ length: count }, (_, id) => ({
+    id,
+    address: `127.0.0.1:${1000 + id}`,
+  }));
   const nodes = new Nodes({ nodes: listed }, undefined);
   return listed.map(() => {
     nodes.leave(nodes.current);
@@ -15,7 +18,8 @@ function tried(count) {
 }
 
 test("every node is tried before any is tried again", () => {
-  for (const count of [1, 2, 3, 4, 5, 6, 15, 64, 300]) assert.equal(new Set(tried(count)).size, count);
+  for (const count of [1, 2, 3, 4, 5, 6, 15, 64, 300])
+    assert.equal(new Set(tried(count)).size, count);
 });
 
 test("the next try leaves a zone of adjacent nodes", () => {

@@ -25,7 +25,7 @@ HEADERS = {
 def _stride(count: int) -> int:
     """How far on the next node is. Nodes with adjacent ids share a machine, and fail together.
 
-    The golden section keeps any few steps far apart, and with no common factor they reach every node.
+    The golden section keeps a few steps far apart. With no common factor they reach every node.
     """
     strides = itertools.count(max(1, int(0.382 * count)))
     return next(it for it in strides if math.gcd(it, count) == 1)
