@@ -9,6 +9,9 @@
 //! that. So a difference is never a tail that is yet to be cut, nor another life of the log. One side has a
 //! foreign entry, and neither uses its own until the operator has stopped or refilled that node.
 //!
+//! A lender that lags cannot tell whether its log leads there, though it may have the only true entry. So before a
+//! closed replica goes on without enough lenders, it asks the others for their entries as they are.
+//!
 //! Nothing is stored. `journal/storage/comparing-old-entries.md` has the reasons.
 
 use super::{RepairMessage, holders, replica};
@@ -41,6 +44,8 @@ const REST_MS: u64 = 1000;
 const REPORT_EVERY_MS: u64 = 30_000;
 
 type Place = (Group, Index);
+/// Of the entries that a question is about, in order.
+type Prints = Vec<Option<Print>>;
 
 /// What the other replicas have of some old entries. Any thread may ask it.
 #[derive(Clone, Default)]
@@ -130,7 +135,11 @@ struct Question {
     /// The others answer only for the log that leads up to this entry.
     prefix: Option<Position>,
     /// Each replica's answer, which is `None` if its log does not lead up to `prefix`.
-    answers: BTreeMap<NodeId, Option<Vec<Option<Print>>>>,
+    answers: BTreeMap<NodeId, Option<Prints>>,
+    /// What those of the second kind have, with the index of each one's checkpoint.
+    unshared: BTreeMap<NodeId, (Prints, Index)>,
+    /// Those that were asked for that since the question was last sent.
+    asked_again: BTreeSet<NodeId>,
     /// Whether the question was answered before, and the entry was not confirmed.
     is_repeated: bool,
     send_at: u64,
@@ -141,6 +150,11 @@ struct Question {
 /// own.
 fn want_from(from: Index) -> Want {
     Want::AnyOf { from, until: from + ENTRIES_PER_ANSWER + 1 }
+}
+
+/// A lender gives this whatever its log leads up to, as it does for a repair.
+fn unshared_want_from(from: Index) -> Want {
+    Want::AnyOf { from, until: from + ENTRIES_PER_ANSWER + 2 }
 }
 
 /// As much of a want as a log may lend that has the asker's through `shared`, if it is for a comparison.
@@ -159,17 +173,25 @@ pub(crate) fn await_comparison(host: &mut Host, group: Group, index: Index, pend
 }
 
 impl Comparisons {
-    pub(super) fn hear(&mut self, from: NodeId, group: Group, want: &Want, supply: &Supply) {
+    pub(super) fn hear(
+        &mut self,
+        from: NodeId,
+        (group, want): (Group, &Want),
+        supply: &Supply,
+        checkpointed: Index,
+    ) {
         let first = want.entries().start;
         self.absent.remove(&from);
-        if let Some(question) = self.questions.get_mut(&(group, first))
-            && *want == want_from(first)
-        {
-            let prints = match supply {
-                Supply::Entries(all) => Some(all.iter().map(|it| Print::of_record(it)).collect()),
-                _ => None,
-            };
-            question.answers.insert(from, prints);
+        let Some(question) = self.questions.get_mut(&(group, first)) else { return };
+        let prints = || match supply {
+            Supply::Entries(all) => Some(all.iter().map(|it| Print::of_record(it)).collect()),
+            _ => None,
+        };
+        if *want == want_from(first) {
+            question.answers.insert(from, prints());
+        } else if *want == unshared_want_from(first) {
+            let nothing = || vec![None; ENTRIES_PER_ANSWER as usize];
+            question.unshared.insert(from, (prints().unwrap_or_else(nothing), checkpointed));
         }
     }
 
@@ -196,6 +218,8 @@ impl Comparisons {
                 self.questions.entry(place).or_insert(Question {
                     prefix: None,
                     answers: BTreeMap::new(),
+                    unshared: BTreeMap::new(),
+                    asked_again: BTreeSet::new(),
                     is_repeated,
                     send_at,
                     patient_until: send_at + PATIENCE_MS,
@@ -215,6 +239,7 @@ impl Comparisons {
                 && question.has_enough(host.id(), shards, group, &peers)
             {
                 self.absent.extend(silent);
+                question.take_unshared(host, place);
                 self.report(host, place, &question);
                 question.conclude(place, &mut self.copies.lock().known);
                 continue;
@@ -226,8 +251,15 @@ impl Comparisons {
                 }
                 let (want, prefix) = (want_from(first), question.prefix);
                 for node in silent.into_iter().filter(|_| prefix.is_some()) {
-                    let ask = RepairMessage::Ask { group, want: want.clone(), prefix };
-                    host.io.outbox.send(node, Message::Repair(Box::new(ask)));
+                    ask(host, node, group, want.clone(), prefix);
+                }
+                question.asked_again.clear();
+            }
+            if replica(shards, group).is_none() {
+                for node in Vec::from_iter(question.undecided()) {
+                    if question.asked_again.insert(node) {
+                        ask(host, node, group, unshared_want_from(first), None);
+                    }
                 }
             }
             // A question that is overdue is put anew if it is still wanted, with a later position.
@@ -242,8 +274,7 @@ impl Comparisons {
             return;
         }
         self.report_at = host.clock() + REPORT_EVERY_MS;
-        let own =
-            host.disk.store.entry(group.id(), index).ok().and_then(|it| Print::of_record(&it));
+        let own = own_print(host, (group, index));
         let differs =
             |prints: &[Option<Print>]| matches!(prints, [theirs @ Some(_), ..] if *theirs != own);
         let nodes = question.answers.iter().filter(|it| it.1.as_deref().is_some_and(differs));
@@ -274,6 +305,16 @@ impl Comparisons {
     }
 }
 
+fn ask(host: &mut Host, node: NodeId, group: Group, want: Want, prefix: Option<Position>) {
+    host.io
+        .outbox
+        .send(node, Message::Repair(Box::new(RepairMessage::Ask { group, want, prefix })));
+}
+
+fn own_print(host: &Host, (group, index): Place) -> Option<Print> {
+    Print::of_record(&host.disk.store.entry(group.id(), index).ok()?)
+}
+
 /// The latest entry that this node knows to be committed, unless that is before `index`.
 fn committed_position(
     host: &Host,
@@ -291,10 +332,13 @@ impl Question {
     /// have that position from a foreign run. Without enough of them, the question is put again with a later position.
     ///
     /// A closed replica gets no later one, and after a loss it may have the only log. So it also goes on if nobody is
-    /// silent.
+    /// silent, and each lender that cannot tell has shown its entries.
     fn has_enough(&self, own: NodeId, shards: &Shards, group: Group, peers: &[NodeId]) -> bool {
         let local = replica(shards, group);
-        if local.is_none() && peers.iter().all(|it| self.answers.contains_key(it)) {
+        if local.is_none()
+            && peers.iter().all(|it| self.answers.contains_key(it))
+            && (self.undecided().count() == 0 || planted!("lagging-lender-is-not-compared"))
+        {
             return true;
         }
         let counts =
@@ -302,6 +346,25 @@ impl Question {
         match local.and_then(|it| it.raft().membership()) {
             Some(voters) => voters.is_quorum(counts),
             None => is_half_or_more(peers.iter().filter(|it| counts(**it)).count(), peers.len()),
+        }
+    }
+
+    /// The lenders that cannot tell, and have yet to show their entries.
+    fn undecided(&self) -> impl Iterator<Item = NodeId> {
+        let unable = self.answers.iter().filter(|(_, prints)| prints.is_none());
+        unable.map(|(node, _)| *node).filter(|node| !self.unshared.contains_key(node))
+    }
+
+    /// Counts those entries as answers, but for any that may be of a tail that is yet to be cut. Such an entry lies
+    /// past its lender's checkpoint, and has another term than this log's.
+    fn take_unshared(&mut self, host: &Host, (group, first): Place) {
+        for (node, (prints, checkpointed)) in std::mem::take(&mut self.unshared) {
+            let counts = |index, theirs: &Print| {
+                index <= checkpointed
+                    || own_print(host, (group, index)).is_some_and(|it| it.term == theirs.term)
+            };
+            let prints = (first..).zip(prints).map(|(at, it)| it.filter(|it| counts(at, it)));
+            self.answers.entry(node).or_default().get_or_insert(prints.collect());
         }
     }
 

@@ -10,7 +10,7 @@ use quorate_protocol::fleet::{LEVEL, Order};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Failure, Id, NodeId, Reply, Request};
-use quorate_sim::foreign::{at_another_time, without_the_vote};
+use quorate_sim::foreign::{at_another_time, in_another_term, without_the_vote};
 use quorate_sim::{LEVEL_OF_OLD_DATA, Lane, Scenario, Stores};
 use quorate_store::Disk;
 
@@ -197,9 +197,9 @@ fn a_new_leader_does_not_take_a_lagging_replica_for_one_that_lacks_the_entry() {
 
 /// The spoilt nodes have lost their checkpoints, and so cannot start their replicas. Node 2 has missed some
 /// terms. All nodes are down.
-fn closed_beside_a_lagging_replica(spoilt: [NodeId; 2]) -> Voted {
+fn closed_beside_a_lagging_replica(spoilt: [NodeId; 2], how: fn(&[u8]) -> Bytes) -> Voted {
     let mut voted = Voted::new(true);
-    voted.spoil(&spoilt, without_the_vote);
+    voted.spoil(&spoilt, how);
     voted.fleet.migrate();
     let aged = &mut voted.fleet.aged;
     aged.script.cut_power(&[2]);
@@ -218,7 +218,7 @@ fn closed_beside_a_lagging_replica(spoilt: [NodeId; 2]) -> Voted {
 #[test]
 fn nor_does_a_replica_that_computes_its_checkpoint_again() {
     let (truth, spoilt, sound) = (Voted::truth(true), [3, 4], [0, 1]);
-    let mut voted = closed_beside_a_lagging_replica(spoilt);
+    let mut voted = closed_beside_a_lagging_replica(spoilt, without_the_vote);
     let aged = &mut voted.fleet.aged;
     aged.script.start(&[2, 3, 4]);
     aged.script.world.sleep(60_000);
@@ -231,25 +231,30 @@ fn nor_does_a_replica_that_computes_its_checkpoint_again() {
 
 /// No peer is silent here, and the lagging one is the only one with the true entry.
 #[test]
-#[should_panic(expected = "open bug Y123: ")]
 fn a_closed_replica_believes_no_foreign_entry_beside_empty_disks() {
-    let mut voted = closed_beside_a_lagging_replica([3, 4]);
-    let aged = &mut voted.fleet.aged;
-    [0, 1].into_iter().for_each(|node| aged.disk(node).wipe());
-    aged.script.start(&ALL);
-    aged.script.world.sleep(60_000);
-    let stopped = aged.script.world.machine(2).stopped.take();
-    let request = voted.request();
-    let outcome = match voted.fleet.aged.script.world.call(4, request) {
-        Ok(Reply::Certificate(it)) => Some(Ok(it.outcome)),
-        Err(Failure::Refused(why)) => Some(Err(why)),
-        _ => None,
-    };
-    let is_sound = stopped.is_none() && matches!(outcome, None | Some(Ok(Outcome::Approved)));
-    assert!(
-        is_sound,
-        "open bug Y123: it reads {outcome:?}, and the true copy's node has met {stopped:?}"
-    );
+    let (truth, spoilt) = (Voted::truth(true), [3, 4]);
+    for how in [without_the_vote, in_another_term] {
+        let mut voted = closed_beside_a_lagging_replica(spoilt, how);
+        let aged = &mut voted.fleet.aged;
+        [0, 1].into_iter().for_each(|node| aged.disk(node).wipe());
+        aged.script.start(&ALL);
+        aged.script.world.sleep(60_000);
+        assert!(aged.script.world.is_up(2), "{:?}", aged.script.world.machine(2).stopped);
+        for node in spoilt {
+            assert!(aged.script.world.replica(node, 0).is_none(), "node {node} has computed it");
+        }
+        voted.assert_no_other(&truth);
+    }
+}
+
+#[test]
+fn a_lagging_replica_that_has_the_same_entries_holds_up_no_closed_one() {
+    let mut voted = closed_beside_a_lagging_replica([3, 4], Bytes::copy_from_slice);
+    [0, 1].into_iter().for_each(|node| voted.fleet.aged.disk(node).wipe());
+    voted.fleet.aged.script.start(&ALL);
+    voted.fleet.aged.script.world.sleep(60_000);
+    let Certificate { outcome, voted_ms, .. } = voted.insist();
+    assert_eq!((outcome, voted_ms), Voted::truth(true));
 }
 
 /// A peer's answer has 256 entries, which takes two seconds at 8 ms a read. The second certificate needs no more
