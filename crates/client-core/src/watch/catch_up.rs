@@ -7,7 +7,7 @@
 //!
 //! After a restore the chain may lack the epoch that was told. Then none of that committee's counts as told.
 
-use super::memory::Memory;
+use super::memory::{Item, Memory};
 use super::{LeftOut, Missing, Reads, Source, all_items, reports};
 use futures_util::lock::Mutex;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -297,8 +297,10 @@ impl<S: Source> Reader<S> {
             is_only_listed,
             has_list: old.is_some(),
         };
+        let mut has_parted = self.has_parted(old, &start).await?;
         let mut open = BTreeMap::<_, Vec<_>>::new();
         for item in self.open(&live).await? {
+            has_parted |= self.memory.items.get(&item.id).is_some_and(Item::has_ended);
             open.entry(item.committee).or_default().push(item);
         }
 
@@ -325,7 +327,13 @@ impl<S: Source> Reader<S> {
         // The retention may have moved on while we read.
         let Located { gap, from_ms, .. } = self.locate(old, &start, &live).await?;
         let end = self.end_of(start.bookmark.trail.tag).await?;
-        let cause = gap.filter(|it| *it != GapCause::Restart);
+        let (cause, from_ms) = match gap.filter(|it| *it != GapCause::Restart) {
+            // Nothing says when the two histories have parted.
+            None if has_parted && !planted!("watch-believes-the-outcomes") => {
+                (Some(GapCause::Loss), 0)
+            }
+            cause => (cause, from_ms),
+        };
         let period =
             cause.map(|cause| Missing::Period(Gap { from_ms, until_ms: end.time_ms, cause }));
         Ok(Finding {
@@ -340,6 +348,28 @@ impl<S: Source> Reader<S> {
             }),
             recovered_at: Some(end),
         })
+    }
+
+    /// Whether the shard is in the generation of the `old` cursor, and yet has not had the events up to it. A fleet that
+    /// resumes with its memory can so lose a veto, which the hashes of outcomes do not cover.
+    async fn has_parted(&self, old: Option<Cursor>, now: &Events) -> Result<bool, Failure> {
+        let is_of_this_generation = |old: &Cursor| {
+            old.generation == now.cursor.generation
+                && self.memory.bookmark.is_none_or(|it| it.trail.tag == now.bookmark.trail.tag)
+        };
+        let Some(old) = old.filter(is_of_this_generation) else { return Ok(false) };
+        if old.sequence > now.cursor.sequence {
+            return Ok(true);
+        }
+        // If the events after it are still kept, it has expired for its hash.
+        match self.events(Some(Cursor { hash: 0, ..old }), 0).await {
+            Err(Failure::Refused(Refusal::CursorExpired)) => Ok(false),
+            Err(why) => Err(why),
+            Ok(_) => match self.events(Some(old), 0).await {
+                Err(Failure::Refused(Refusal::CursorExpired)) => Ok(true),
+                page => page.map(|_| false),
+            },
+        }
     }
 
     async fn locate(

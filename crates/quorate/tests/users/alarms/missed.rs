@@ -6,8 +6,9 @@ use crate::executor::until;
 use crate::new_values::serve_relay;
 use quorate_api::pb::{self, reply::Kind, response::Answer};
 use quorate_client::{Client, ClusterFile, Missing, Options, Position, Progress};
-use quorate_protocol::reply::Change;
+use quorate_protocol::reply::{Change, Gap, GapCause};
 use quorate_protocol::{Failure, Topic};
+use serde_json::Value;
 
 const RESTART: &str = "quorate cluster down --dir net && quorate cluster up --dir net";
 const THREE: &str = "-k carol.key -k dana.key -k erin.key";
@@ -195,4 +196,32 @@ fn a_watch_pages_the_settling_of_a_report_after_its_key_has_lost_its_seat() {
     desk.ok(RESTART);
     desk.ok(&format!("touch paged; {watch} 1 -- sh -c 'cat >> paged'"));
     assert!(desk.read("paged").contains("epoch 3 has PARDONED OR REVOKED"));
+}
+
+/// The position is made what it is once the fleet has resumed with its memory, from before a veto.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_watch_tells_of_a_gap_if_a_resumed_fleet_has_lost_a_veto() {
+    let desk = vault(ONE_NODE);
+    let id = propose_takeover(&desk, "vault");
+    let position = serde_json::to_value(started(&desk).await.0).unwrap();
+    let tells_of_a_loss = async |edit: &dyn Fn(&mut Value, &mut Value)| {
+        let mut position = position.clone();
+        let [_, start, memory] = &mut position[0].as_array_mut().unwrap()[..] else { panic!() };
+        edit(&mut start["after"], &mut memory["items"][&id]);
+        let found = recovery(&desk, serde_json::from_value(position).unwrap()).await;
+        matches!(found.missing[..], [Missing::Period(Gap { cause: GapCause::Loss, .. })])
+    };
+    let add = |number: &mut Value, more: i64| *number = (number.as_i64().unwrap() + more).into();
+
+    // The shard has had fewer events than the watch was told, or as many others.
+    assert!(tells_of_a_loss(&|cursor, _| add(&mut cursor["sequence"], 2)).await);
+    assert!(tells_of_a_loss(&|cursor, _| add(&mut cursor["hash"], -1)).await);
+    // It no longer has the events at the cursor, so only the proposal can show the loss.
+    let forget = |cursor: &mut Value| add(&mut cursor["sequence"], -1000);
+    assert!(!tells_of_a_loss(&|cursor, _| forget(cursor)).await);
+    let veto = |cursor: &mut Value, item: &mut Value| {
+        forget(cursor);
+        item["told"] = "vetoed".into();
+    };
+    assert!(tells_of_a_loss(&veto).await);
 }
