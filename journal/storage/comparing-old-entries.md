@@ -26,6 +26,7 @@ All but the chosen one were weighed by reading.
 - **The question names a committed position,** and a lender gives only what its log shares with that. Without it, an uncut tail or another life of the log would count as dissent, and the leader that could replace those would be the one that waits. A node of 0.9.0 ignores the position, so its tail can cause a wait until it is cut.
 - **A replica counts only lenders that share that position,** and needs a quorum of them. A follower may have been sent a foreign run, and then nobody would share it, and nobody would object. A closed replica also goes on once every other has answered, since after a loss it may have the only log.
   At first a leader or a closed replica counted any answer, for that reason. [The release's sweep](../testing/open-seeds.md#the-sweep-of-0100) showed that this was wrong: a lagging follower's "I cannot tell" passed for "I lack it", and with the third replica cut off, the leader believed its foreign entry. For a leader the reason did not hold either, since it sends its log to its followers whether or not it can apply it. A script then showed a closed replica computing its checkpoint from a foreign entry in the same way. Each case has a test.
+  "I cannot tell" still passed for an answer once nobody was silent, until [Y123](bugs/y123-a-closed-replica-believes-a-foreign-entry.md).
   The price is a wait. A closed replica whose position too few share now waits for a silent peer, until that returns or is written off. Unless the shard has lost that position, its election waits for the same peer.
 - **The node keeps what the others have, and not a verdict.** Each reader compares the bytes in its own hand. So no repair or refill has anything to invalidate, and the core's thread reads nothing but one entry for an error in the log.
 - **A silent replica is awaited for a second, once.** After that it is asked and not awaited until it answers. Waiting for all would let one dead node stop a migration.

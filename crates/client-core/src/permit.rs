@@ -23,6 +23,12 @@ pub struct Moment {
 }
 
 impl Moment {
+    /// By whichever clock has gone further.
+    pub(crate) fn ms_since(self, earlier: Self) -> Millis {
+        let up = self.uptime_ms.saturating_sub(earlier.uptime_ms);
+        up.max(self.wall_ms.saturating_sub(earlier.wall_ms))
+    }
+
     /// By this machine's clocks.
     #[cfg(not(target_arch = "wasm32"))]
     pub fn now() -> Self {
@@ -66,8 +72,7 @@ impl Permit {
 
     /// What is left of it, by whichever clock has gone further.
     pub fn left_ms(self, now: Moment) -> Millis {
-        let up = now.uptime_ms.saturating_sub(self.0.uptime_ms);
-        PERMIT_MS.saturating_sub(up.max(now.wall_ms.saturating_sub(self.0.wall_ms)))
+        PERMIT_MS.saturating_sub(now.ms_since(self.0))
     }
 
     /// Nothing that can wait may come between this and the act.

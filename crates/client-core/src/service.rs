@@ -106,7 +106,7 @@ pub trait Service {
     /// Where a decision stands.
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error>;
 
-    /// The gap of the page that `query` asks for.
+    /// The gap before the page that `query` asks for, apart from what that page withholds.
     async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error>;
 
     /// Has `roster` [fetch](Roster::fetch) from a few nodes in turn, until it knows enough about `key`.

@@ -196,7 +196,7 @@ impl Service for Client {
     }
 
     async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error> {
-        Ok(self.outcomes(query).await?.gap)
+        Ok(self.outcomes(query).await?.gap_before())
     }
 
     /// One node's history may lag. It may also lack a receipt that this client can use, as for an

@@ -11,6 +11,7 @@ use futures_util::future::{LocalBoxFuture, join_all};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt};
 use quorate_client::{Client, Feed, FeedOptions, Permit};
+use quorate_client_core::feed::Footing;
 use quorate_crypto::BulkVerifier;
 use quorate_programs::{Command, Guard, OwnChild};
 use quorate_protocol::attestation::MAX_ATTESTED;
@@ -183,6 +184,7 @@ impl Executor {
         let ended = {
             let program = Program::start(options.program, options.is_long_lived, guard)?;
             let prover = Prover::new(host, options.with_certificate, &origin, horizons, shards);
+            let footing = Footing::new(origin.follows.selection());
             let turns = Vec::from_iter((0..shards).map(|_| Semaphore::new(TASKS_PER_SHARD)));
             let mut shell = Shell {
                 host,
@@ -192,6 +194,7 @@ impl Executor {
                 stays,
                 program: &program,
                 prover: &prover,
+                footing: &footing,
                 turns: &turns,
                 tasks: FuturesUnordered::new(),
                 permits: HashMap::new(),
@@ -317,6 +320,7 @@ struct Shell<'a, H> {
     stays: Stays,
     program: &'a Program,
     prover: &'a Prover<'a, H>,
+    footing: &'a Footing,
     /// For each shard.
     turns: &'a [Semaphore],
     tasks: FuturesUnordered<LocalBoxFuture<'a, Event>>,
@@ -515,13 +519,28 @@ impl<'a, H: Host> Shell<'a, H> {
     /// One attestation answers for many committees. A shard that is away holds up only its own.
     fn ask(&mut self, asked: BTreeMap<ShardId, Vec<Name>>) {
         let prover = self.prover;
-        for names in asked.values().flat_map(|all| all.chunks(MAX_ATTESTED)) {
-            self.permits.extend(names.iter().map(|it| (*it, Permit::begin())));
-            let together = prover.attest(names.to_vec()).boxed_local().shared();
-            for &committee in names {
-                let word = prover.word(committee, together.clone());
-                self.spawn(word.map(move |it| Event::Word(committee, it)));
+        for (shard, all) in asked {
+            let footing = self.check_footing(shard).boxed_local().shared();
+            for names in all.chunks(MAX_ATTESTED) {
+                self.permits.extend(names.iter().map(|it| (*it, Permit::begin())));
+                let together = prover.attest(names.to_vec()).boxed_local().shared();
+                for &committee in names {
+                    let word =
+                        unless_lost(prover.word(committee, together.clone()), footing.clone());
+                    self.spawn(word.map(move |it| Event::Word(committee, it)));
+                }
             }
+        }
+    }
+
+    /// Asks whether the shard lacks outcomes that the feed has shown.
+    fn check_footing(&self, shard: ShardId) -> impl Future<Output = Footed> + use<'a, H> {
+        let (host, footing) = (self.host, self.footing);
+        let place = self.machine.bookmarks().get(&shard).copied();
+        async move {
+            let Some(place) = place else { return Ok(None) };
+            let has_lost = footing.has_lost(&host.client().reader().service, shard, place).await?;
+            Ok(has_lost.then_some(GoneBack(shard)))
         }
     }
 
@@ -610,6 +629,27 @@ impl<'a, H: Host> Shell<'a, H> {
     }
 }
 
+/// The payments wait, and the feed's reader soon tells of the gap.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("shard {0} has lost outcomes since its feed was read")]
+struct GoneBack(ShardId);
+
+type Footed = Result<Option<GoneBack>, quorate_client::Error>;
+
+/// A word that holds every approval starts nothing, so the feed is not asked then.
+async fn unless_lost(
+    word: impl Future<Output = Result<Word>>,
+    footing: impl Future<Output = Footed>,
+) -> Result<Word> {
+    let word = word.await?;
+    match if word.holds_all() { Ok(None) } else { footing.await } {
+        Ok(None) => Ok(word),
+        Ok(Some(gone_back)) => Err(gone_back.into()),
+        Err(quorate_client::Error::Failure(why)) => Err(why.into()),
+        Err(why) => Err(why.into()),
+    }
+}
+
 fn save(
     store: &Arc<Mutex<Store>>,
     changes: Changes,
@@ -639,7 +679,7 @@ async fn persist<T>(
 
 /// A limit that is reached says as little, and passes by itself.
 pub fn is_unanswered(why: &Error) -> bool {
-    why.downcast_ref().is_some_and(Failure::is_transient)
+    why.downcast_ref().is_some_and(Failure::is_transient) || why.is::<GoneBack>()
 }
 
 fn why_gone(why: &Error) -> Option<GapCause> {

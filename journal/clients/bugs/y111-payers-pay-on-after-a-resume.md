@@ -1,13 +1,25 @@
 # Y111: payers go on paying after the fleet has resumed with its memory
 
-> Open. A payer learns of a loss by the generation, which such a resume keeps.
+> A payer learned of a loss by the generation, which such a resume keeps. It now asks the feed whether its place is still good, about once a second.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0.
 
 **How it showed.** The fleet ran in a virtual machine under QEMU, which was saved with its memory. It approved payments, a payer began on them, and the snapshot was resumed. An executor that had been told of a `loss` paid on for up to a minute. In one case it paid 42 lost approvals, and in another 10 whose freeze had been lost. Python's feed gave 19 lost approvals of 20 as clear, each under a fresh attestation. When only the disks went back, none was paid. The executor's manual says that it pays nothing of a shard that has gone back.
 
-**Cause.** By reading, only `Word::is_beyond` stops a payment that is in hand, and it compares generations. At a gap the executor notes the loss, but lets that shard's lanes run. Lanes also start before their shard's first page.
+**Cause.** only `Word::is_beyond` stops a payment that is in hand, and it compares generations. At a gap the executor notes the loss, but lets that shard's lanes run. Lanes also start before their shard's first page.
 
-**Cures.** None has been tried. The executor should park a shard at a `loss`, and start nothing before its first page. For proofs that are in hand, each attestation should cover the hash of the payer's bookmark.
+**Fix.** After an attestation that allows a payment, the executor and the libraries' payer ask the feed for the gap after their bookmark, in `feed/footing.rs`. The answer counts for a second, or until the bookmark moves. That covers proofs in hand, lanes that start before their first page, and a reader that hangs on a connection which the resume has cut.
+The executor also starts nothing of a shard whose feed has told of a loss. And a page that takes its reader back ends `--allow-gaps`, which had known a new loss only by a new generation.
 
-**Test.** `a_payer_pays_nothing_that_a_resumed_fleet_has_lost` in [`payer.rs`](../../../crates/sim/tests/clearance/payer.rs). It runs the libraries' payer. It is expected to fail. The executor's case has no test.
+| Option | Verdict |
+|---|---|
+| Only park a shard at a `loss` | The reader may hang, or be waiting for room, while thousands of payments start |
+| The attestation covers the bookmark's hash | It changes signed bytes in three clients, and has the node read the feed for every attestation |
+| Ask beside the attestation, and count the answer for a fixed second | Built first. With a credential of one request a second, the two took each other's turn, and nothing was ever paid |
+| **Ask after the attestation, and count the answer for a second plus five times what it took** | Chosen, up to 10 s |
+
+**Cost.** One more request and round trip for each page that is paid from, and each second of a backlog. In a backlog its answer is a page without proofs. What a payer has in hand now waits while its shard cannot answer, where the witnesses' attestation had let it go on.
+
+**What is left.** Payments can start for a second or two after the resume, as after a freeze, or up to 11 s on a slow link. A freeze that was lost with no outcome that the payer had read leaves no trace in its bookmark.
+
+**Tests.** `a_payer_pays_nothing_that_a_resumed_fleet_has_lost` in [`payer.rs`](../../../crates/sim/tests/clearance/payer.rs) now lets the payer's clock run through the ten seconds of the resume. [`resumes.rs`](../../../crates/quorate/tests/users/executor/restores/resumes.rs) has the executor, with a reader and without. The planted bug is `payer-believes-its-generation`.

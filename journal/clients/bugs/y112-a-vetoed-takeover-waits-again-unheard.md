@@ -1,13 +1,23 @@
 # Y112: a vetoed takeover waits again, and a webhook's receiver does not hear of it
 
-> Open. After a fleet resumes with its memory, the repeated alarm has the id of the first, and no gap is told.
+> After a fleet resumed with its memory, the repeated alarm had the id of the first, and no gap was told. A watch now tells of a loss if its shard has not had the events up to its cursor.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0.
 
 **How it showed.** A takeover waited out a lock of 60 s, and a watch had sent its alarm to a webhook. The fleet's virtual machine was saved with its memory under QEMU, the takeover was vetoed, and the snapshot was resumed. The takeover waited again, and executed. The alarm came again with its first `webhook-id`, so a receiver that drops repeats heard only that epoch 2 was live. No `watch.gap` came. That showed in 2 runs of 2. When only the disks went back, the takeover was `interrupted`.
 
-**Cause.** The nodes cannot tell that they were resumed, so the execution itself is past the bounds. The silence is not. By reading, `recover_one` in `catch_up.rs` sees that an item which it told as ended is open, and reports nothing as missing. `id_of` gives an item that opens again the same id.
+**Cause.** The nodes cannot tell that they were resumed, so the execution itself is past the bounds. The silence is not. `recover_one` in `catch_up.rs` sees that an item which it told as ended is open, and reports nothing as missing. `id_of` gives an item that opens again the same id.
 
-**Cures.** None has been tried. A watch that finds such an item should tell of a gap, which has a new id.
+**Fix.** A recovery asked the shard only about the hashes of outcomes, and a veto is no outcome of a decision. It now also tells of a loss in three cases, all within the cursor's own generation or its own memory:
 
-**Test.** `a_watch_tells_of_a_gap_if_a_vetoed_takeover_waits_again` in [`open_bugs.rs`](../../../crates/quorate/tests/users/open_bugs.rs). It edits the watch's state in place of resuming a machine. It is expected to fail.
+- The shard has had fewer events than the cursor counts.
+- The shard takes the cursor without its hash, and refuses it with the hash.
+- An item that the watch has told as ended is open.
+
+The third case alone was the first idea. It misses a veto that was too light to end the proposal, and an item that the watch has since forgotten. A gap has a new id, and passes every filter of a webhook. A new id for the repeated alarm was rejected, since every watch must give an event the same id.
+
+**Cost.** One more read in a recovery within a generation, or two after a loss. No node changes.
+
+**What is left.** A watch that was away until the shard had dropped the events at its cursor, and that has forgotten the item, only repeats the alarm.
+
+**Test.** `a_watch_tells_of_a_gap_if_a_resumed_fleet_has_lost_a_veto` in [`missed.rs`](../../../crates/quorate/tests/users/alarms/missed.rs) edits a position into each of the three cases, and into an honest expiry. It fails with the planted bug `watch-believes-the-outcomes`. The tester's script, under QEMU, exits with 0, and the gap came 52 s before the takeover.

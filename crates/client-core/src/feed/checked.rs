@@ -68,8 +68,7 @@ impl CheckedPage {
         unreadable: &[Id],
     ) -> Result<Self, Error> {
         let (shard, bookmark, is_caught_up) = (page.shard, page.bookmark, page.is_caught_up());
-        let gap = if page.withheld.is_empty() { page.gap } else { page.other_gap };
-        let mut notes = Notes { gap, ..Notes::default() };
+        let mut notes = Notes { gap: page.gap_before(), ..Notes::default() };
         let all = page.withheld.into_iter().map(|it| (it, true));
         let (mut places, mut certificates) = (Vec::new(), Vec::new());
         for (ending, is_withheld) in all.chain(page.endings.into_iter().map(|it| (it, false))) {

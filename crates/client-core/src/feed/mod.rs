@@ -5,11 +5,13 @@
 //! may be acted on now.
 
 mod checked;
+mod footing;
 mod payer;
 mod place;
 mod word;
 
 pub use checked::{CheckedPage, Notes, why_gone};
+pub use footing::Footing;
 pub use payer::{Page, Payer, PayerOptions};
 pub use place::{Bookmarks, FeedOptions, Place};
 pub use word::{LOOK_EVERY_MS, Wait, Word};

@@ -7,7 +7,7 @@
 //! Each method changes its state only after its last read, so a failed or dropped call loses nothing.
 
 use super::checked::{CheckedPage, Entry, Notes, approval};
-use super::{FeedOptions, LOOK_EVERY_MS, Place, Wait, Word};
+use super::{FeedOptions, Footing, LOOK_EVERY_MS, Place, Wait, Word};
 use crate::{
     Committee, Committees, Error, Held, Live, Permits, Reader, Service, VerifiedCertificate,
 };
@@ -15,7 +15,7 @@ use quorate_planted::planted;
 use quorate_protocol::attestation::MAX_ATTESTED;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::reply::Revocation;
-use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
+use quorate_protocol::stream::Bookmark;
 use quorate_protocol::{Clearance, Epoch, Failure, Millis, Name, Refusal, ShardId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -66,7 +66,7 @@ fn explained(
 
 /// Hands over each committee's approvals in order. One that is frozen or silent keeps no other waiting.
 pub struct Payer {
-    selection: Selection,
+    footing: Footing,
     options: PayerOptions,
     committees: Arc<Committees>,
     places: BTreeMap<ShardId, Place>,
@@ -94,7 +94,7 @@ impl Payer {
             place.bookmark = feed.first_query(*shard).after.unwrap_or(place.bookmark);
         }
         Self {
-            selection: Selection { proofs: false, times: false, ..feed.selection.clone() },
+            footing: Footing::new(feed.selection.clone()),
             options,
             committees,
             places,
@@ -391,13 +391,13 @@ impl Payer {
         reader.check_live(committee, &known, &live).await?;
         let revocation = live.revocation;
         let wait = Word::of(&committee.head(), live, &reader.learned())?.wait(Some(&after));
-        if wait != Some(Wait::Feed) {
-            return Ok(Reading { wait, revocation });
-        }
-        let (selection, after) = (self.selection.clone(), Some(after));
-        let query = FeedQuery { shard, selection, after, ..FeedQuery::default() };
-        let loss = reader.service.gap(query).await?.filter(|it| *it == GapCause::Loss);
-        self.pass(shard, loss).map(|()| Reading { wait: loss.and(wait), revocation })
+        let has_lost = match wait {
+            Some(Wait::Thaw) => return Ok(Reading { wait, revocation }),
+            Some(Wait::Feed) => self.footing.ask(&reader.service, shard, after).await?,
+            None => self.footing.has_lost(&reader.service, shard, after).await?,
+        };
+        self.pass(shard, has_lost.then_some(GapCause::Loss))?;
+        Ok(Reading { wait: has_lost.then_some(Wait::Feed), revocation })
     }
 
     fn pass(&self, shard: ShardId, gap: Option<GapCause>) -> Result<(), Error> {

@@ -117,7 +117,7 @@ impl Service for Host {
     }
 
     async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error> {
-        Ok(self.outcomes(query).await?.0.gap)
+        Ok(self.outcomes(query).await?.0.gap_before())
     }
 
     async fn learn_roster(

@@ -50,6 +50,8 @@ pub struct Context {
     pub silent: BTreeSet<ShardId>,
     /// Where each shard's feed ended when this run first read it.
     first_ends: BTreeMap<ShardId, Bookmark>,
+    /// The shards whose feed has told of a loss that may not be passed. Nothing of theirs starts any more.
+    pub gone_back: BTreeSet<ShardId>,
     pub stays: Vec<Stay>,
     pub gap: Option<String>,
     pub is_closing: bool,
@@ -76,6 +78,7 @@ impl Context {
             timers: BTreeSet::new(),
             silent: BTreeSet::new(),
             first_ends: BTreeMap::new(),
+            gone_back: BTreeSet::new(),
             stays: Vec::new(),
             gap: None,
             is_closing: false,
@@ -107,6 +110,7 @@ impl Context {
     /// An operator's leave is for what was missing when the run began. A newer gap ends it.
     pub fn check_leave(&mut self, page: &Outcomes) {
         let end = Bookmark { number: page.newest, ..page.bookmark };
+        let is_first = !self.first_ends.contains_key(&page.shard);
         let first_end = *self.first_ends.entry(page.shard).or_insert(end);
         let skipped =
             page.endings.first().map_or(page.bookmark.number, |it| it.number.saturating_sub(1));
@@ -114,7 +118,10 @@ impl Context {
         let approvals = page.endings.iter().filter(|it| it.tally.outcome == Outcome::Approved);
         let unproven = approvals.filter(|it| it.proof.is_none()).map(|it| it.number);
         let is_new = |last| last > first_end.number || end.trail.tag != first_end.trail.tag;
-        if unproven.chain(skipped).any(is_new) {
+        // A fleet that resumes with its memory keeps its generation, and takes the reader back.
+        let reached = self.ledger.bookmarks().get(&page.shard).filter(|_| !is_first);
+        let goes_back = skipped.zip(reached).is_some_and(|(last, reached)| last < reached.number);
+        if unproven.chain(skipped).any(is_new) || goes_back {
             self.rules.allow_gaps = false;
         }
     }
@@ -136,8 +143,10 @@ impl Context {
             _ => "has dropped outcomes that this executor had not reached",
         };
         let may_pass = self.pass_gap(format!("shard {shard} {what}"));
-        if may_pass && page.gap == Some(GapCause::Loss) {
-            self.ledger.note_loss(shard);
+        match page.gap {
+            Some(GapCause::Loss) if may_pass => self.ledger.note_loss(shard),
+            Some(GapCause::Loss) if wants_proofs => _ = self.gone_back.insert(shard),
+            _ => {}
         }
         may_pass
     }

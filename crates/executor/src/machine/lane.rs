@@ -478,6 +478,7 @@ impl Lane {
         match word.wait(cx.ledger.bookmarks().get(&self.shard(cx))) {
             Some(Wait::Thaw) => return self.hold_all(word, cx),
             Some(Wait::Feed) => return self.wait_for_reader(cx),
+            None if cx.gone_back.contains(&self.shard(cx)) => return self.wait_for_reader(cx),
             None => {}
         }
         if matches!(

@@ -5,7 +5,7 @@ use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use crate::executor::until;
 use crate::new_values::serve_relay;
 use quorate_api::pb::{self, reply::Kind, response::Answer};
-use quorate_protocol::{Id, Open, Payload, Request, checked};
+use quorate_protocol::{Id, Open, Payload, Request};
 use serde_json::{Value, json};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -101,34 +101,6 @@ fn an_idle_node_with_a_fast_clock_takes_fresh_opens() {
     let post = "curl -fs -H 'content-type: application/json' --data-binary @batch.json";
     let shed = desk.ok(&format!("{post} {url}/v1/batch")).matches("\"not_admitted\"").count();
     assert!(shed < 500, "open bug Z75: it refused {shed} opens of 1,000");
-}
-
-/// The watch's state is made what it is once the fleet has resumed a snapshot from before a veto: it has told
-/// of that veto, and stands at an event that the shard has never had.
-#[test]
-#[should_panic(expected = "open bug Y112: ")]
-fn a_watch_tells_of_a_gap_if_a_vetoed_takeover_waits_again() {
-    const WATCH: &str = "quorate watch treasury --state watch.json --json";
-    let desk = treasury(ONE_NODE);
-    desk.json(&format!("quorate rotation propose treasury --rotation-delay 2d {QUORUM}"));
-    desk.ok(&format!("{WATCH} --count 0"));
-    let id = desk.id(&format!("quorate rotation propose treasury --drill {QUORUM}"));
-    desk.exits(0, &format!("{WATCH} --count 2"), "waiting");
-    let mut state: Value = checked::open(&desk.read("watch.json")).unwrap().value;
-    let lane = &mut state["position"][0];
-    lane[1]["after"]["hash"] = (lane[1]["after"]["hash"].as_u64().unwrap() ^ 1).into();
-    lane[2]["items"][&id]["told"] = "vetoed".into();
-    desk.write("watch.json", checked::seal(&state));
-
-    let mut watch = Running::start(&desk, WATCH);
-    let mut told = vec![watch.next()];
-    let last = desk.id("quorate decision open treasury last");
-    while told.iter().all(|it| it["missing"].is_null() && it["change"]["item"]["id"] != last) {
-        told.push(watch.next());
-    }
-    let has_gap = told.iter().any(|it| !it["missing"].is_null());
-    assert!(has_gap || told.iter().any(|it| it["change"]["item"]["id"] == id), "{told:?}");
-    assert!(has_gap, "open bug Y112: it only repeats what it had told: {}", json!(told));
 }
 
 /// A fetch that gets no answer within the timeout stands for one behind too many others on a slow link.

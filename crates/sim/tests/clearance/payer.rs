@@ -135,7 +135,7 @@ impl Service for &Network {
     }
 
     async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error> {
-        Ok(self.outcomes(query).await?.gap)
+        Ok(self.outcomes(query).await?.gap_before())
     }
 
     async fn learn_roster(
@@ -357,7 +357,6 @@ fn a_payer_meets_the_loss_of_a_generation_whose_number_is_drawn_again() {
 /// The payer has a page with three approvals in hand, and has paid one. The fleet then resumes a snapshot of its
 /// memory from before all three, and so keeps its generation.
 #[test]
-#[should_panic(expected = "open bug Y111: ")]
 fn a_payer_pays_nothing_that_a_resumed_fleet_has_lost() {
     let (network, all) = (Network::new(0, true), [0, 1, 2]);
     let step = |program: &mut Program| {
@@ -377,6 +376,7 @@ fn a_payer_pays_nothing_that_a_resumed_fleet_has_lost() {
     world.drop_frames();
     world.sleep(10_000);
     drop(story);
-    let paid = (0..8).map_while(|_| step(&mut program).ok()).flatten().flatten().count();
-    assert!(paid == 0, "open bug Y111: it pays {paid} lost approvals");
+    network.stalled_ms.update(|it| it + 10_000);
+    let result = step(&mut program);
+    assert!(matches!(result, Err(Error::Gap { cause: GapCause::Loss, .. })), "{result:?}");
 }

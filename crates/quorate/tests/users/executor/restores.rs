@@ -5,6 +5,7 @@ mod clocks;
 mod lost_foundings;
 mod lost_revocations;
 mod positions;
+mod resumes;
 
 use super::{EXECUTOR, HELD, NOTHING, until};
 use crate::backup::{RESTORED, close_proving, connect, pardon_the_loss};
