@@ -21,7 +21,7 @@ impl Gate {
         // A rule that ends with no single member has lost its gate, and nobody pays under it.
         let is_own = is_promised || last.is_none_or(|it| self.member_keys.contains(&it));
         let birth = self.context.birth;
-        // A second token may have been given the same key as a member, so the date is a further guard.
+        // Under a rule that ends with no key of this token, an earlier gate may have paid. So the date counts too.
         let is_original = !birth.replaces || planted!("gate-dates-a-lost-record");
         let is_sure = is_promised || is_own && is_original && certificate.opened_ms >= birth.at_ms;
 
@@ -33,7 +33,7 @@ impl Gate {
             Verdict::Dropped
         } else if let Some(who) = certificate.stopper().filter(|_| !planted!("gate-forgets-a-stop"))
         {
-            match is_own {
+            match is_own || last.is_some_and(|it| self.file_keys.contains(&it)) {
                 true => self.give_up(case, reference, format!("{who} stopped it"))?,
                 false => Verdict::Dropped,
             }

@@ -3,20 +3,18 @@
 use crate::clock::Clock;
 use crate::vault::{Sight, Vault};
 use crate::{Record, Stop, Token, address_of, refused, require};
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
 use quorate_client_core::{Challenge, Fleet, Moment, Roster};
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_gate_api::{
     Account, Act, Answer, Birth, Fate, MAX_BATCH, Offer, Overview, Owed, Reply, Request, Standing,
     Verdict,
 };
-use quorate_keys::Signer;
 use quorate_planted::planted;
 use quorate_protocol::Name;
 use quorate_protocol::proof::Trust;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
-use std::sync::Arc;
 
 /// How many challenges may await their answers. The oldest makes way for a new one.
 const MAX_CHALLENGES: usize = 4096;
@@ -25,10 +23,8 @@ const MAX_CHALLENGES: usize = 4096;
 pub struct Setup {
     /// Its record, which [`Record::create`] has made.
     pub record: PathBuf,
-    /// The holder of its asset keys.
+    /// The holder of its keys.
     pub token: Box<dyn Token>,
-    /// Its keys as a member. After one is replaced, it needs the old one for the decisions that are still open.
-    pub signers: Vec<Arc<dyn Signer>>,
     /// Whose receipts count, from a cluster file.
     pub trust: Trust,
     /// Whose attestations count, from the same file.
@@ -50,22 +46,22 @@ pub(crate) struct Context {
 pub struct Gate {
     pub(crate) context: Context,
     pub(crate) token: Box<dyn Token>,
-    pub(crate) signers: Vec<Arc<dyn Signer>>,
-    /// All the keys as a member that it has had with this record.
-    pub(crate) member_keys: BTreeSet<PublicKey>,
+    /// Its token's, of which there is at least one.
+    pub(crate) member_keys: Vec<PublicKey>,
+    /// Those from before the token had any. Another gate may have had them too.
+    pub(crate) file_keys: BTreeSet<PublicKey>,
     pub(crate) vaults: BTreeMap<Name, Vault>,
     challenges: VecDeque<Challenge>,
 }
 
 impl Gate {
     /// Fails if the record is not the newest of this token.
-    pub fn open(Setup { record, token, signers, trust, fleet, clock }: Setup) -> Result<Self> {
-        ensure!(!signers.is_empty(), "the gate needs a key as a member");
-        for signer in &signers {
-            signer
-                .sign(b"quorate/1/gate-starts\0")
-                .context("the gate's key as a member cannot sign")?;
-        }
+    pub fn open(Setup { record, token, trust, fleet, clock }: Setup) -> Result<Self> {
+        let member_keys = token.member_keys();
+        ensure!(
+            !member_keys.is_empty(),
+            "the token has no key as a member. `quorate-gate key` makes one"
+        );
         let record = Record::open(&record, &*token)?;
         let roster = Roster::new(trust, fleet);
         if let Some(history) = record.roster()? {
@@ -75,9 +71,9 @@ impl Gate {
         let vault = |key: crate::AssetKey| Ok((key.vault, Vault::new(key, &record)?));
         let vaults = token.keys().into_iter().map(vault).collect::<Result<_>>()?;
         let (birth, clock) = (record.birth()?, Clock::new(clock, &record)?);
-        let member_keys = record.add_member_keys(signers.iter().map(|it| it.public_key()))?;
+        let file_keys = record.file_keys()?;
         let context = Context { record, birth, clock, roster, verifier: BulkVerifier::default() };
-        Ok(Self { context, token, signers, member_keys, vaults, challenges: VecDeque::new() })
+        Ok(Self { context, token, member_keys, file_keys, vaults, challenges: VecDeque::new() })
     }
 
     /// Answers each request in turn. If this fails, the gate must be dropped, and nobody gets an answer.
@@ -90,28 +86,21 @@ impl Gate {
         Ok(answers)
     }
 
-    pub(crate) fn signer_of(&self, key: &PublicKey) -> Option<Arc<dyn Signer>> {
-        self.signers.iter().find(|it| it.public_key() == *key).cloned()
-    }
-
-    /// The key that vouches for a vault. Until the gate has the right one, it uses one whose word does not count.
-    pub(crate) fn voucher_signer(&self, vault: Name) -> Arc<dyn Signer> {
-        let present = self.vaults[&vault].gate_key.and_then(|it| self.signer_of(&it));
-        present.unwrap_or_else(|| self.signers[0].clone())
+    /// The key whose vouchers count for a vault, if that is one of the gate's.
+    pub(crate) fn present_key(&self, vault: Name) -> Option<PublicKey> {
+        self.vaults[&vault].gate_key.filter(|it| self.member_keys.contains(it))
     }
 
     /// Signs a fate's vouchers again, if the vault has replaced the key that made them.
     pub(crate) fn renewed(&self, vault: Name, mut fate: Fate) -> Result<Fate> {
-        let Some(signer) = self.vaults[&vault].gate_key.and_then(|it| self.signer_of(&it)) else {
-            return Ok(fate);
-        };
+        let Some(key) = self.present_key(vault) else { return Ok(fate) };
         let vouchers = match &mut fate {
             Fate::Never { voucher, .. } => vec![voucher],
             Fate::Signed(payment) => {
                 payment.transactions.iter_mut().map(|it| &mut it.voucher).collect()
             }
         };
-        for it in vouchers.into_iter().filter(|it| it.gate.key != signer.public_key()) {
+        for it in vouchers.into_iter().filter(|it| it.gate.key != key) {
             *it = self.vouch(vault, &it.reference, it.id, it.transaction)?;
         }
         Ok(fate)
@@ -204,7 +193,7 @@ impl Gate {
         };
         Overview {
             network: self.context.roster.learned().trust.network,
-            keys: self.signers.iter().map(|it| it.public_key()).collect(),
+            keys: self.member_keys.clone(),
             accounts: self.vaults.values().map(account).collect(),
         }
     }

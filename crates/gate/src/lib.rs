@@ -15,7 +15,7 @@
 //! | `windows`, `clock` | Limits over time, and the count on which they run |
 //! | `record` | What survives a restart, in one SQLite file |
 //! | `ethereum` | The bytes of a transaction |
-//! | [`Token`], [`Pkcs11Token`] | The asset keys, and the mark that shows up an old copy of the record |
+//! | [`Token`], [`Pkcs11Token`] | The asset keys, the gate's keys as a member, and the mark that shows up an old copy of the record |
 //! | [`serve`] | The socket |
 //!
 //! [`Gate`] reads no clock and owns no socket or thread, so a seeded test drives it as it is shipped.

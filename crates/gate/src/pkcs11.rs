@@ -1,11 +1,13 @@
-//! Asset keys in a PKCS#11 token.
+//! The gate's keys in a PKCS#11 token.
 //!
-//! A key's id is its vault's genesis, and its label has the vault's name. The key is made so that neither
+//! An asset key's id is its vault's genesis, and its label has the vault's name. The key is made so that neither
 //! can be changed, so no file on the gate's machine says whose money a key guards.
 //!
 //! PKCS#11 has no transactions, so an interrupted `add` can leave either half of a key, or a key with no value.
 //! An account therefore exists only if its private key has just signed, and its address comes from those
 //! signatures. Public objects are never read, and nothing is ever deleted.
+//!
+//! A key as a member is of P-256, and its label has a number that counts up. It is proved in the same way.
 //!
 //! The mark is the label of a data object, after a number. Two objects take it in turn, since a gate that
 //! is killed while SoftHSM rewrites one loses that object.
@@ -19,9 +21,9 @@ use cryptoki::object::{Attribute, AttributeType, ObjectClass, ObjectHandle};
 use cryptoki::session::{Session, UserType};
 use cryptoki::slot::Slot;
 use cryptoki::types::AuthPin;
-use k256::ecdsa::{RecoveryId, Signature, VerifyingKey};
+use k256::ecdsa::{RecoveryId, VerifyingKey};
 use nix::sys::signal::{SigSet, SigmaskHow};
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey, Signature};
 use quorate_protocol::Name;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -29,12 +31,42 @@ use std::fmt;
 use std::path::Path;
 
 const KEY_PREFIX: &str = "quorate vault ";
+const MEMBER_PREFIX: &str = "quorate member ";
 const APPLICATION: &[u8] = b"quorate-gate";
-/// The object identifier of secp256k1, in DER.
-const CURVE: [u8; 7] = [0x06, 0x05, 0x2b, 0x81, 0x04, 0x00, 0x0a];
 /// What a key signs to show its address. Nobody knows a transaction that has either as its hash.
 const PROOFS: [&[u8; 32]; 2] =
     [b"quorate/1/asset-key-can-sign/1\0\0", b"quorate/1/asset-key-can-sign/2\0\0"];
+
+/// The public half of a key on one curve.
+trait Public: PartialEq + Sized {
+    const CURVE_NAME: &str;
+    /// The curve's object identifier, in DER.
+    const CURVE: &[u8];
+
+    /// One of the two keys that fit a signature.
+    fn recover(digest: &[u8; 32], signature: &[u8; 64], id: RecoveryId) -> Result<Self>;
+}
+
+impl Public for VerifyingKey {
+    const CURVE_NAME: &str = "secp256k1";
+    const CURVE: &[u8] = &[0x06, 0x05, 0x2b, 0x81, 0x04, 0x00, 0x0a];
+
+    fn recover(digest: &[u8; 32], signature: &[u8; 64], id: RecoveryId) -> Result<Self> {
+        let signature = k256::ecdsa::Signature::from_slice(signature)?.normalize_s();
+        Ok(Self::recover_from_prehash(digest, &signature, id)?)
+    }
+}
+
+impl Public for PublicKey {
+    const CURVE_NAME: &str = "P-256";
+    const CURVE: &[u8] = &[0x06, 0x08, 0x2a, 0x86, 0x48, 0xce, 0x3d, 0x03, 0x01, 0x07];
+
+    fn recover(digest: &[u8; 32], signature: &[u8; 64], id: RecoveryId) -> Result<Self> {
+        let signature = p256::ecdsa::Signature::from_slice(signature)?;
+        let key = p256::ecdsa::VerifyingKey::recover_from_prehash(digest, &signature, id)?;
+        Ok(Self::from_sec1(&key.to_sec1_bytes())?)
+    }
+}
 
 /// The token has refused the PIN, or has one try left. Trying again could only lock it.
 #[derive(Debug)]
@@ -55,6 +87,8 @@ pub struct Pkcs11Token {
     proven: Vec<(AssetKey, ObjectHandle)>,
     /// The vaults that have a key which cannot sign, as an interrupted `add` leaves.
     broken: BTreeSet<Name>,
+    /// The keys as a member, by number, each with its public half if it has signed.
+    members: Vec<(u64, Option<PublicKey>, ObjectHandle)>,
     marks: RefCell<Vec<ObjectHandle>>,
 }
 
@@ -72,14 +106,36 @@ impl Pkcs11Token {
         let session = log_in(&library, slot, pin)?;
         let marks = session.find_objects(&mark_template())?;
         ensure!(marks.len() <= 2, "the token has the marks of several gates");
-        let (mut proven, mut broken) = (Vec::new(), BTreeSet::new());
-        for (vault, genesis, handle) in labelled_keys(&session)? {
-            match prove(&session, handle).map(Some).or_else(|_| retry(&library, slot, handle))? {
-                Some(public) => proven.push((AssetKey { vault, genesis, public }, handle)),
-                None => _ = broken.insert(vault),
+        let (mut proven, mut broken, mut members) = (Vec::new(), BTreeSet::new(), Vec::new());
+        for (purpose, handle) in labelled_keys(&session)? {
+            match purpose {
+                Purpose::Asset(vault, genesis) => {
+                    match examine(&library, slot, &session, handle)? {
+                        Some(public) => proven.push((AssetKey { vault, genesis, public }, handle)),
+                        None => _ = broken.insert(vault),
+                    }
+                }
+                Purpose::Member(number) => {
+                    members.push((number, examine(&library, slot, &session, handle)?, handle))
+                }
             }
         }
-        Ok(Self { session, proven, broken, marks: marks.into() })
+        members.sort_by_key(|(number, key, _)| (*number, *key));
+        Ok(Self { session, proven, broken, members, marks: marks.into() })
+    }
+
+    /// Makes another key as a member, which is then the newest.
+    pub fn add_member_key(&mut self) -> Result<PublicKey> {
+        let number = self.members.last().map_or(1, |(newest, ..)| newest + 1);
+        let lasting = [
+            Attribute::Token(true),
+            Attribute::Id(number.to_be_bytes().into()),
+            Attribute::Label(format!("{MEMBER_PREFIX}{number}").into()),
+        ];
+        let handle = generate::<PublicKey>(&self.session, &lasting)?;
+        let key = prove(&self.session, handle).context("the new key cannot sign")?;
+        self.members.push((number, Some(key), handle));
+        Ok(key)
     }
 
     /// Makes an asset key for a vault, unless it has one already that signs.
@@ -98,7 +154,7 @@ impl Pkcs11Token {
             Attribute::Id(genesis.0.into()),
             Attribute::Label(format!("{KEY_PREFIX}{vault}").into()),
         ];
-        let handle = generate(&self.session, &lasting)?;
+        let handle = generate::<VerifyingKey>(&self.session, &lasting)?;
         let public = prove(&self.session, handle).context("the new key cannot sign")?;
         let key = AssetKey { vault, genesis, public };
         self.proven.push((key, handle));
@@ -173,25 +229,36 @@ fn log_in(library: &Pkcs11, slot: Slot, pin: &str) -> Result<Session> {
     }
 }
 
-/// The private keys that have the gate's label. The token may hold others, which are passed over.
-fn labelled_keys(session: &Session) -> Result<Vec<(Name, Hash, ObjectHandle)>> {
+enum Purpose {
+    Asset(Name, Hash),
+    Member(u64),
+}
+
+/// The private keys that have the gate's labels. The token may hold others, which are passed over.
+fn labelled_keys(session: &Session) -> Result<Vec<(Purpose, ObjectHandle)>> {
     let mut found = Vec::new();
     for handle in session.find_objects(&[Attribute::Class(ObjectClass::PRIVATE_KEY)])? {
         let attributes =
             session.get_attributes(handle, &[AttributeType::Label, AttributeType::Id])?;
         let [Attribute::Label(label), Attribute::Id(id)] = &attributes[..] else { continue };
         let vault = label.strip_prefix(KEY_PREFIX.as_bytes()).and_then(Name::from_ascii);
+        let number = str::from_utf8(label).ok().and_then(|it| it.strip_prefix(MEMBER_PREFIX));
         if let (Some(vault), Ok(genesis)) = (vault, id[..].try_into()) {
-            found.push((vault, Hash(genesis), handle));
+            found.push((Purpose::Asset(vault, Hash(genesis)), handle));
+        } else if let Some(Ok(number)) = number.map(str::parse) {
+            found.push((Purpose::Member(number), handle));
         }
     }
     Ok(found)
 }
 
-/// Makes a key of secp256k1 whose halves also have these attributes, and returns the private one.
-fn generate(session: &Session, both: &[Attribute]) -> Result<ObjectHandle> {
-    let public =
-        [Attribute::Modifiable(false), Attribute::EcParams(CURVE.into()), Attribute::Verify(true)];
+/// Makes a key whose halves also have these attributes, and returns the private one.
+fn generate<K: Public>(session: &Session, both: &[Attribute]) -> Result<ObjectHandle> {
+    let public = [
+        Attribute::Modifiable(false),
+        Attribute::EcParams(K::CURVE.into()),
+        Attribute::Verify(true),
+    ];
     let private = [
         Attribute::Modifiable(false),
         Attribute::Private(true),
@@ -202,7 +269,7 @@ fn generate(session: &Session, both: &[Attribute]) -> Result<ObjectHandle> {
     ];
     let (public, private) = ([&public[..], both].concat(), [&private[..], both].concat());
     let made = session.generate_key_pair(&Mechanism::EccKeyPairGen, &public, &private);
-    Ok(made.context("the token cannot make a key of secp256k1")?.1)
+    Ok(made.with_context(|| format!("the token cannot make a key of {}", K::CURVE_NAME))?.1)
 }
 
 fn sign(session: &Session, key: ObjectHandle, digest: &[u8; 32]) -> Result<[u8; 64]> {
@@ -213,26 +280,32 @@ fn sign(session: &Session, key: ObjectHandle, digest: &[u8; 32]) -> Result<[u8; 
 }
 
 /// The public half of a key, from its signatures. Any one signature fits two keys, so a second picks one.
-fn prove(session: &Session, key: ObjectHandle) -> Result<VerifyingKey> {
+fn prove<K: Public>(session: &Session, key: ObjectHandle) -> Result<K> {
     let signers = |digest: &[u8; 32]| {
-        let signature = Signature::from_slice(&sign(session, key, digest)?)?.normalize_s();
-        let recover = |is_odd| {
-            VerifyingKey::recover_from_prehash(digest, &signature, RecoveryId::new(is_odd, false))
-        };
+        let signature = sign(session, key, digest)?;
+        let recover = |is_odd| K::recover(digest, &signature, RecoveryId::new(is_odd, false));
         anyhow::Ok([recover(false)?, recover(true)?])
     };
     let (first, second) = (signers(PROOFS[0])?, signers(PROOFS[1])?);
     first.into_iter().find(|it| second.contains(it)).context("its signatures are not of one key")
 }
 
-/// Tells a broken key from a passing fault, which must not give a funded vault a second key. A key is broken
-/// only if it fails again in a new session, in which a throwaway key signs before and after it.
-fn retry(library: &Pkcs11, slot: Slot, key: ObjectHandle) -> Result<Option<VerifyingKey>> {
+/// The public half of a key, unless the key is broken. A passing fault must not give a funded vault a second key.
+/// So a key is broken only if it fails again in a new session, in which a throwaway key signs before and after it.
+fn examine<K: Public>(
+    library: &Pkcs11,
+    slot: Slot,
+    session: &Session,
+    key: ObjectHandle,
+) -> Result<Option<K>> {
+    if let Ok(public) = prove(session, key) {
+        return Ok(Some(public));
+    }
     let session = library.open_rw_session(slot)?;
-    let throwaway = generate(&session, &[Attribute::Token(false)])?;
-    prove(&session, throwaway)?;
+    let throwaway = generate::<K>(&session, &[Attribute::Token(false)])?;
+    prove::<K>(&session, throwaway)?;
     let public = prove(&session, key).ok();
-    prove(&session, throwaway).map(|_| public)
+    prove::<K>(&session, throwaway).map(|_| public)
 }
 
 fn ambiguity(vault: Name, keys: &[AssetKey]) -> String {
@@ -256,6 +329,16 @@ impl Token for Pkcs11Token {
     fn sign(&self, genesis: Hash, digest: &[u8; 32]) -> Result<[u8; 64]> {
         let found = self.proven.iter().find(|(key, _)| key.genesis == genesis);
         sign(&self.session, found.context("the token has no such key")?.1, digest)
+    }
+
+    fn member_keys(&self) -> Vec<PublicKey> {
+        self.members.iter().filter_map(|(_, key, _)| *key).collect()
+    }
+
+    fn sign_as_member(&self, key: &PublicKey, message: &[u8]) -> Result<Signature> {
+        let found = self.members.iter().find(|it| it.1 == Some(*key));
+        let handle = found.context("the token has no such key")?.2;
+        sign(&self.session, handle, &Hash::of(message).0).map(Signature::from)
     }
 
     fn mark(&self) -> Result<Option<Hash>> {

@@ -168,14 +168,15 @@ impl Record {
         self.set_fact("steady_ms", &steady_ms)
     }
 
-    /// Notes the gate's keys as a member, and returns all that it has ever had.
-    pub(crate) fn add_member_keys(
-        &self,
-        keys: impl Iterator<Item = PublicKey>,
-    ) -> Result<BTreeSet<PublicKey>> {
-        let mut all: BTreeSet<_> = self.fact("member_keys")?.unwrap_or_default();
-        all.extend(keys);
-        self.set_fact("member_keys", &all).map(|()| all)
+    /// The keys as a member with which release 0.10.0 last vouched in this record. They were in no token.
+    pub(crate) fn file_keys(&self) -> Result<BTreeSet<PublicKey>> {
+        if let Some(known) = self.fact("file_keys")? {
+            return Ok(known);
+        }
+        let sql = "SELECT json_quote(part.value) FROM fates, json_tree(fates.json) AS part
+            WHERE fates.rowid IN (SELECT max(rowid) FROM fates GROUP BY genesis) AND part.key = 'key'";
+        let found = BTreeSet::from_iter(self.all(sql, [])?);
+        self.set_fact("file_keys", &found).map(|()| found)
     }
 
     /// The key whose vouchers count for a vault, as of the newest epoch that the gate has seen.

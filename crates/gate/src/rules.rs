@@ -12,12 +12,11 @@
 use crate::gate::Gate;
 use crate::vault::{Clear, Sight, Vault};
 use crate::windows::Charges;
-use crate::{Stop, address_of, ethereum, fees, refused, require};
+use crate::{Stop, Token, address_of, ethereum, fees, refused, require};
 use anyhow::Result;
 use quorate_client_core::VerifiedCertificate;
 use quorate_crypto::{PublicKey, Reason, Signature};
 use quorate_gate_api::{Cost, Fate, Fees, Landing, Offer, Payment, Transaction, Verdict, Voucher};
-use quorate_keys::Signer;
 use quorate_planted::planted;
 use quorate_policy::{Allowed, Policy, Transfer};
 use quorate_protocol::proof::Certificate;
@@ -107,14 +106,11 @@ impl Gate {
         let Some(key) = case.last.filter(|it| self.member_keys.contains(it)) else {
             return Ok(Verdict::Dropped);
         };
-        let signer = self.signer_of(&key).ok_or_else(|| {
-            refused("it has captured a key that the gate no longer has, so withdraw it and open it again")
-        })?;
         let (vault, open) = (&self.vaults[&case.vault], &case.certificate.open.body);
         let captured = vault.policy_of(&case.certificate.epoch)?;
         let (reference, allowed) = match judge(case, &captured) {
             Ok(sound) => sound,
-            Err(flaw) => return Ok(cast(case, &*signer, Choice::Reject, Some(&flaw))?),
+            Err(flaw) => return Ok(cast(case, &*self.token, key, Choice::Reject, Some(&flaw))?),
         };
         let clear = case.sight.clear.clone().map_err(refused)?;
         match self.fate(case.vault, reference)? {
@@ -182,7 +178,7 @@ impl Gate {
             .expect("the case is of a vault")
             .promises
             .insert(id, promise);
-        Ok(cast(case, &*signer, Choice::Approve, None)?)
+        Ok(cast(case, &*self.token, key, Choice::Approve, None)?)
     }
 
     /// For an approval that [has not ended](Self::ending) otherwise.
@@ -271,9 +267,11 @@ impl Gate {
         id: Id,
         transaction: Option<Landing>,
     ) -> Result<Voucher> {
-        let (genesis, signer) = (self.vaults[&vault].key.genesis, self.voucher_signer(vault));
-        let signature = signer.sign(&Voucher::message(genesis, reference, id, transaction))?;
-        let gate = Endorsement { key: signer.public_key(), signature };
+        // Until the gate has the right key, it uses one whose word does not count.
+        let key = self.present_key(vault).unwrap_or(self.member_keys[0]);
+        let genesis = self.vaults[&vault].key.genesis;
+        let message = Voucher::message(genesis, reference, id, transaction);
+        let gate = Endorsement { key, signature: self.token.sign_as_member(&key, &message)? };
         Ok(Voucher { genesis, reference: reference.clone(), id, transaction, gate })
     }
 
@@ -358,16 +356,22 @@ fn as_if_approved(case: &Case, approvers: &[PublicKey]) -> Certificate {
     Certificate { outcome: Outcome::Approved, approvals, ..(*case.certificate).clone() }
 }
 
-fn cast(case: &Case, signer: &dyn Signer, choice: Choice, why: Option<&str>) -> Result<Verdict> {
-    let (epoch, voter) = (&case.certificate.epoch, signer.public_key());
+fn cast(
+    case: &Case,
+    token: &dyn Token,
+    voter: PublicKey,
+    choice: Choice,
+    why: Option<&str>,
+) -> Result<Verdict> {
+    let (epoch, sign) = (&case.certificate.epoch, |it: &[u8]| token.sign_as_member(&voter, it));
     let mut vote =
         Vote::signed_by(Subject::Decision, epoch, case.id, choice, voter, |_| Signature::ZERO);
     vote.signature = match why {
-        None => signer.sign(&vote.message())?,
+        None => sign(&vote.message())?,
         Some(why) => {
             let plain = why.chars().map(|it| if it.is_ascii_graphic() { it } else { ' ' });
             let reason = Reason::try_from(String::from_iter(plain.take(Reason::MAX_BYTES)))?;
-            signer.sign(&reason.message(&vote.message())?)?.with_reason(&reason)?
+            sign(&reason.message(&vote.message())?)?.with_reason(&reason)?
         }
     };
     Ok(Verdict::Vote(vote.into()))

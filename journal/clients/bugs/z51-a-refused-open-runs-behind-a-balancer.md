@@ -22,8 +22,8 @@
 
 **Fix.** `writing_after` in the Rust client's dialer holds a stream's batches from the first write on, until the head has come. So its refusals stay final behind any balancer, and a stream that breaks earlier leaves no doubt. Python and TypeScript hand each answer's `Connection` to the core. If that is not the node's, a refusal that can clear is `unsettled` at once, with its code in `details.refusal`, and the write stays in doubt. To send it again would settle nothing. A browser doubts every write, as before.
 
-**What no client can cure.** Whoever has read a signed request can send it later, after any refusal. The client sees the same bytes whether or not a copy was kept. The earlier test did just that: its relay copied the open from a stream that it was already answering, which no balancer's retry can do. It was replaced. A proxy that both repeats a POST and passes `Connection` on unchanged would also go unnoticed, and we found none.
+**What no client can cure.** Whoever has read a signed request can send it later, after any refusal. The client sees the same bytes whether or not a copy was kept. The earlier test did just that: its relay copied the open from a stream that it was already answering, which no balancer's retry can do. It was replaced, and a second model has checked that the new one is as strict for what a retry can do. A proxy that both repeats a POST and passes `Connection` on unchanged would also go unnoticed, and we found none.
 
-**Tests.** `an_open_that_was_called_refused_never_runs_though_a_balancer_repeated_its_stream` in [`balancers.rs`](../../../crates/quorate/tests/users/balancers.rs), with a planted bug. `test_refusals.py` and `faults.test.js` have the case over HTTP. The tester's script, with a real nginx, now exits with 0.
+**Tests.** `an_open_that_was_called_refused_never_runs_though_a_balancer_repeated_its_stream` in [`balancers.rs`](../../../crates/quorate/tests/users/balancers.rs), with a planted bug. `test_refusals.py` and `faults.test.js` have the case over HTTP. The tester's script, with a real nginx, now exits with 0. We also put nginx 1.22 with `grpc_next_upstream error timeout non_idempotent` before the command line. It repeated no stream that it had begun to send, whether its first node was paused or closed the connection. With one sound node behind it, opens and refusals both came through. So only the test's balancer shows the case over gRPC.
 
 **Cost.** A write that succeeds costs one header more over HTTP. Over gRPC, a write that is the first request on a new connection waits one round trip for the head; reads do not wait. Behind a balancer that reads HTTP, and from nodes of 0.10.0, Python and TypeScript say `unsettled` where they said `frozen` or `limit_reached`.

@@ -4,13 +4,13 @@ use crate::fleet::{Fleet, GATE, key};
 use anyhow::{Result, ensure};
 use k256::ecdsa::{Signature, SigningKey, signature::hazmat::PrehashSigner};
 use quorate_client_core::Moment;
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_gate::{AssetKey, Gate, Record, Setup, Token};
 use quorate_gate_api::{Answer, Request};
 use quorate_protocol::Millis;
 use std::cell::Cell;
 use std::path::PathBuf;
-use std::{fs, rc::Rc, sync::Arc};
+use std::{fs, rc::Rc};
 
 pub struct Device {
     pub keys: Vec<(AssetKey, SigningKey)>,
@@ -46,6 +46,14 @@ impl Token for FakeToken {
         // A real token gives the higher value of `s` half the time.
         let high = Signature::from_scalars(low.r(), -low.s())?;
         Ok(if digest[0].is_multiple_of(2) { low } else { high }.to_bytes().into())
+    }
+
+    fn member_keys(&self) -> Vec<PublicKey> {
+        vec![key(GATE).public_key()]
+    }
+
+    fn sign_as_member(&self, _: &PublicKey, message: &[u8]) -> Result<quorate_crypto::Signature> {
+        Ok(key(GATE).sign(message))
     }
 
     fn mark(&self) -> Result<Option<Hash>> {
@@ -182,7 +190,6 @@ impl Machine {
         self.gate = Some(Gate::open(Setup {
             record: self.path("record"),
             token: Box::new(self.token.clone()),
-            signers: vec![Arc::new(key(GATE).clone())],
             trust: fleet.trust.clone(),
             fleet: fleet.nodes.clone(),
             clock: Box::new(move || clock.get()),

@@ -7,12 +7,12 @@ use clap::Parser;
 use quorate_client::{ClusterFile, Moment};
 use quorate_crypto::Hash;
 use quorate_gate::{AssetKey, Gate, PinRefused, Pkcs11Token, Record, Setup, Token, address_of};
-use quorate_keys::{conceal, no_passphrase, open_signer, read_text, read_toml};
-use quorate_protocol::Name;
-use serde::Deserialize;
+use quorate_keys::{conceal, read_text, read_toml};
+use quorate_protocol::{Name, Subject};
+use serde::{Deserialize, de::IgnoredAny};
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -46,6 +46,17 @@ enum Command {
         #[arg(long)]
         replace_lost_record: bool,
     },
+    /// Print the gate's public key as a member. If the token has none, make it there first
+    Key {
+        /// Make another, to replace it with. The gate goes on using each for the vaults that have it
+        #[arg(long)]
+        new: bool,
+    },
+    /// Sign a founding or a consent with the newest such key. Use it as `-k 'command:quorate-gate member'`
+    Member {
+        #[command(subcommand)]
+        asked: Asked,
+    },
     /// Make an asset key for each vault, bound for good to its genesis, and print its address
     Add {
         /// Get each hash from the vault's members
@@ -67,6 +78,15 @@ enum Command {
     },
 }
 
+/// What `quorate` asks of a signer command.
+#[derive(clap::Subcommand)]
+enum Asked {
+    /// Print the public key
+    PublicKey,
+    /// Sign the message on standard input
+    Sign,
+}
+
 /// The contents of `gate.toml`.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,8 +97,8 @@ struct Settings {
     token: String,
     /// A file whose first line is the user's PIN.
     pin_file: PathBuf,
-    /// The gate's keys as a member, each as `--key` takes it.
-    keys: Vec<String>,
+    /// Only release 0.10.0 has it.
+    keys: Option<IgnoredAny>,
     cluster: PathBuf,
     record: PathBuf,
     socket: PathBuf,
@@ -97,12 +117,18 @@ fn main() -> ExitCode {
 
 fn run(Args { config, mut command }: Args) -> Result<()> {
     let settings: Settings = read_toml(&config)?;
+    ensure!(
+        settings.keys.is_none(),
+        "the gate's key as a member is now made in its token, so delete `keys` from {}. Then run \
+         `quorate-gate key`, and put the key that it prints in place of the old one with `quorate key replace`",
+        config.display()
+    );
     if let Command::Add { vaults, pins: Some(path) } = &mut command {
         vaults.extend(read_pins(path)?);
     }
-    // Two at once could each make a key for one vault.
+    // Two at once could each make a key for one vault, or as a member.
     let turn = File::open(&config)?;
-    if let Command::Add { .. } = command {
+    if let Command::Add { .. } | Command::Key { .. } = command {
         turn.lock().context("cannot lock the gate's settings")?;
     }
     std::env::set_current_dir(config.with_file_name("."))?;
@@ -116,6 +142,12 @@ fn run(Args { config, mut command }: Args) -> Result<()> {
         Command::Init { replace_lost_record } => {
             Record::create(&settings.record, &token, Moment::now().wall_ms, replace_lost_record)
         }
+        Command::Key { new } => {
+            ensure!(token.mark()?.is_some(), "run `quorate-gate init` first");
+            let newest = token.member_keys().pop().filter(|_| !new);
+            Ok(writeln!(io::stdout(), "{}", newest.map_or_else(|| token.add_member_key(), Ok)?)?)
+        }
+        Command::Member { asked } => answer(asked, &token),
         Command::Add { vaults, .. } => {
             ensure!(token.mark()?.is_some(), "run `quorate-gate init` first");
             vaults.into_iter().try_for_each(|(vault, genesis)| print(token.add(vault, genesis)?))
@@ -142,6 +174,21 @@ fn run(Args { config, mut command }: Args) -> Result<()> {
     }
 }
 
+fn answer(asked: Asked, token: &Pkcs11Token) -> Result<()> {
+    let key = token.member_keys().pop().context("run `quorate-gate key` first")?;
+    let Asked::Sign = asked else { return Ok(writeln!(io::stdout(), "{key}")?) };
+    let mut message = Vec::new();
+    io::stdin().read_to_end(&mut message)?;
+    // With votes on decisions and vouchers, another gate could be this member. No batch can hold those.
+    let on_proposal = [&b"quorate/1/vote\0"[..], &[Subject::Proposal as u8]].concat();
+    let kinds = [&b"quorate/1/found\0"[..], b"quorate/1/batch\0", &on_proposal];
+    ensure!(
+        kinds.iter().any(|it| message.starts_with(it)),
+        "outside the running gate, its key signs only foundings and votes on proposals"
+    );
+    Ok(writeln!(io::stdout(), "{}", token.sign_as_member(&key, &message)?)?)
+}
+
 fn read_pins(path: &Path) -> Result<BTreeMap<Name, Hash>> {
     serde_json::from_str(&read_text(path)?).with_context(|| path.display().to_string())
 }
@@ -150,17 +197,12 @@ fn print(key: AssetKey) -> Result<()> {
     Ok(writeln!(io::stdout(), "{} {} {}", key.vault, address_of(&key.public), key.genesis)?)
 }
 
-fn serve(
-    Settings { keys, cluster, record, socket, .. }: Settings,
-    token: Pkcs11Token,
-) -> Result<()> {
+fn serve(Settings { cluster, record, socket, .. }: Settings, token: Pkcs11Token) -> Result<()> {
     let (cluster, vaults) = (ClusterFile::load(cluster)?, token.keys().len());
     token.troubles().iter().for_each(|it| eprintln!("warning: {it}"));
-    let signers = keys.iter().map(|spec| Ok(open_signer(spec, no_passphrase)?.into()));
     let gate = Gate::open(Setup {
         record,
         token: Box::new(token),
-        signers: signers.collect::<Result<_>>()?,
         trust: cluster.trust(),
         fleet: cluster.fleet(),
         clock: Box::new(quorate_gate::machine_clocks),

@@ -83,8 +83,7 @@ fn the_cluster_file_keeps_its_balancer_as_the_roster_changes() {
     assert_eq!(addresses(&desk, "net/outside.toml"), [&*balancer; 3]);
 }
 
-/// Gives each stream to a silent node first, and then all that it has carried to a second, as nginx does with
-/// `grpc_next_upstream timeout non_idempotent`.
+/// Gives each stream to a silent node first, and then all that it has carried to a second.
 struct Repeating {
     node: QuorateClient<Channel>,
     /// What the silent node has been given.

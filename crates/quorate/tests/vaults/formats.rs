@@ -1,7 +1,7 @@
 //! Today's gate goes on from the record and the token of each release. See `../fixtures/README.md`.
 
 use crate::desk::Desk;
-use crate::rig::{await_line, start, until, with_tools};
+use crate::rig::{GATES_KEY, await_line, start, until, with_tools};
 use serde_json::Value;
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v8-users/files.tar.xz");
@@ -15,7 +15,14 @@ fn the_gate_still_vouches_for_what_it_paid_and_for_what_was_stopped() {
     desk.ok("quorate cluster restore --from backup --dir net --shelf $PWD/shelf.toml");
     desk.ok("quorate cluster up --dir net");
     desk.json(&format!("{QUORATE} fleet close-proving -k operator.key --timeout 60s"));
+    desk.exits(1, &with_tools("quorate-gate run"), "delete `keys`");
+    desk.ok(&with_tools("sed -i /^keys/d gate.toml && quorate-gate key > new.pub"));
     assert!(desk.ok(&with_tools("quorate-gate accounts")).starts_with("hot 0x"));
+
+    // The gate meets this stop only once it no longer has the key that the decision captured.
+    let transfer = "--pay '1 ETH' --to Acme --rule large --reference late -k alice.key";
+    desk.json(&format!("{QUORATE} decision open hot {transfer}"));
+    desk.json(&format!("{QUORATE} decision stop hot --reference late -k bob.key"));
 
     let _anvil = start(&desk, "anvil", "anvil --port 0");
     let rpc = await_line(&desk, "anvil", "Listening on ");
@@ -29,10 +36,22 @@ fn the_gate_still_vouches_for_what_it_paid_and_for_what_was_stopped() {
     // This chain is new, and has neither the transaction nor the funds for it.
     let recorded: Value = desk.read("payment.json").parse().unwrap();
     let transaction = recorded["voucher"]["transaction"]["hash"].as_str().unwrap();
-    for (reference, words) in [("paid", transaction), ("stopped", "bob stopped it")] {
-        until(words, || {
-            let (_, said) = desk.run(&format!("{QUORATE} payment hot {reference} --relay {relay}"));
-            said.contains(words).then_some(()).ok_or(said)
-        });
-    }
+    let await_vouchers_by = |key: &str| {
+        for (reference, words) in [("paid", transaction), ("stopped", "bob stopped it")] {
+            until(words, || {
+                let ask = format!("{QUORATE} payment hot {reference} --relay {relay} --json");
+                let (_, said) = desk.run(&ask);
+                (said.contains(words) && said.contains(key)).then_some(()).ok_or(said)
+            });
+        }
+    };
+    let old = recorded["voucher"]["gate"]["key"].as_str().unwrap();
+    await_vouchers_by(old);
+    let keys = format!("--policies policies -k alice.key -k bob.key {GATES_KEY}");
+    desk.json(&with_tools(&format!("{QUORATE} key replace {old} new.pub {keys}")));
+    await_vouchers_by(desk.read("new.pub").trim());
+    until("the late stop", || {
+        let (code, said) = desk.run(&format!("{QUORATE} payment hot late --relay {relay}"));
+        (code == 8 && said.contains("bob stopped it")).then_some(()).ok_or(said)
+    });
 }

@@ -1,9 +1,9 @@
-//! Which member is the gate, when its key is replaced and when other rules end with one member too.
+//! Which member is the gate, when its key is replaced, when there is a second gate, and when other rules end with one member too.
 
-use crate::rig::{ETH, Rig};
+use crate::rig::{ETH, GATES_KEY, Rig, await_line, start, with_tools};
 
 #[test]
-fn a_gate_that_has_dropped_its_key_pays_what_it_had_approved_and_vouches_anew() {
+fn a_gate_whose_key_is_replaced_pays_what_it_had_approved_and_vouches_anew() {
     let mut rig = Rig::new(1, "");
     rig.desk.json("quorate rotation propose v0 --rule 'notes=1 of ann' --policies . --approve");
     rig.start_relay("--confirmations 1");
@@ -11,11 +11,9 @@ fn a_gate_that_has_dropped_its_key_pays_what_it_had_approved_and_vouches_anew() 
     rig.await_status("paid", "is paid by");
     rig.open("unfunded", "200 ETH");
     rig.await_status("unfunded", "has too little");
-    rig.desk.ok("quorate key generate heir.key");
-    rig.desk.json("quorate key replace gate.pub heir.pub --policies . -k ann.key -k heir.key");
+    rig.replace_gates_key("");
     rig.desk.exits(7, &rig.payment("paid"), "the gate needs the new one");
 
-    rig.desk.ok("sed -i s/gate.key/heir.key/ gate.toml");
     rig.start_gate();
     rig.fund(rig.accounts[0], 300 * ETH);
     for reference in ["unfunded", "paid"] {
@@ -32,4 +30,58 @@ fn a_gate_that_has_dropped_its_key_pays_what_it_had_approved_and_vouches_anew() 
     ));
     rig.desk.exits(0, &format!("{stranger} quorate verify all.jsonl"), "2 transactions");
     assert!(rig.desk.read("all.jsonl").contains("\n{\"policy\":\"chain = 31337"));
+}
+
+/// The second gate has a token, a record, a relay and a funded account of its own, and a copy of every other file.
+#[test]
+fn two_gates_cannot_be_one_member_and_so_do_not_both_pay_one_reference() {
+    let mut rig = Rig::new(1, "");
+    rig.desk.ok("mkdir -p second/tokens && cp gate.toml pin pins.json second");
+    let there = |command: &str| format!("cd second; {}", with_tools(command));
+    rig.desk
+        .ok(&there("ln -s ../net && echo \"directories.tokendir = $PWD/tokens\" > softhsm2.conf"));
+    rig.desk
+        .ok(&there("softhsm2-util --init-token --free --label assets --pin 1234 --so-pin 5678"));
+    rig.desk.ok(&there("quorate-gate init"));
+    let added = rig.desk.ok(&there("quorate-gate add --pins pins.json"));
+    rig.fund(added.split(' ').nth(1).unwrap().parse().unwrap(), 100 * ETH);
+    let borrowing = "(echo \"keys = ['command:quorate-gate member --config ../gate.toml']\"; cat gate.toml) > old.toml";
+    rig.desk.exits(
+        1,
+        &there(&format!("{borrowing}; quorate-gate run --config old.toml")),
+        "delete `keys`",
+    );
+    rig.desk.exits(1, &there("quorate-gate run"), "`quorate-gate key` makes one");
+    assert_ne!(rig.desk.ok(&there("quorate-gate key")), rig.desk.read("gate.pub"));
+    let _gate = start(&rig.desk, "second", &format!("sh -c '{}'", there("exec quorate-gate run")));
+    await_line(&rig.desk, "second", "listens at ");
+    let chain = rig.await_line("anvil", "Listening on ");
+    let options =
+        format!("--rpc http://{chain} --policies . --confirmations 1 --listen 127.0.0.1:0");
+    let _relay =
+        start(&rig.desk, "other", &format!("quorate relay --gate second/gate.sock {options}"));
+    let other = rig.await_line("other", "metrics are at ");
+
+    rig.open("w-1", "1 ETH");
+    rig.start_relay("--confirmations 1");
+    rig.await_status("w-1", "is paid by");
+    // Even once the second gate is the vault's, it neither pays that reference nor says that it is never paid.
+    let replace =
+        format!("quorate key replace ../gate.pub next.pub --policies .. -k ../ann.key {GATES_KEY}");
+    rig.desk.json(&there(&format!("quorate-gate key > next.pub && {replace}")));
+    rig.open("w-2", "2 ETH");
+    let ask = |reference| rig.payment(reference).replace(&rig.relay_url(), &other);
+    rig.desk.exits(0, &format!("{} --wait 2min", ask("w-2")), "is paid by");
+    let (_, said) = rig.desk.run(&ask("w-1"));
+    assert!(said.contains("unknown") && !said.contains("never"), "{said}");
+    assert_eq!(rig.received(None), 3 * ETH);
+}
+
+#[test]
+fn the_gates_key_votes_on_no_decision_outside_the_gate() {
+    let rig = Rig::new(1, "");
+    let id = rig.desk.id("quorate decision open v0 note --rule small -k backend.key");
+    let approve = format!("quorate decision approve v0 {id} --policies . -y {GATES_KEY}");
+    let (code, said) = rig.desk.run(&with_tools(&approve));
+    assert!(code != 0 && said.contains("signs only foundings"), "{said}");
 }

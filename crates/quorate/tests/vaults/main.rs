@@ -9,7 +9,6 @@ mod formats;
 mod identity;
 mod losses;
 mod manual;
-mod open_bugs;
 mod outages;
 #[path = "../cluster/prometheus.rs"]
 mod prometheus;

@@ -6,7 +6,7 @@ use quorate_client::{Client, ClusterFile};
 use quorate_crypto::SecretKey;
 use quorate_policy::{Address, Policy, Transfer};
 use quorate_protocol::reply::CommitteeView;
-use quorate_protocol::{Choice, Config, Link, Member, Open, Payload, Subject, Vote};
+use quorate_protocol::{Choice, Config, Endorsement, Link, Member, Open, Payload, Subject, Vote};
 use quorate_relay::ethereum::Ethereum;
 use serde_json::{Value, json};
 use std::process::Child;
@@ -18,6 +18,7 @@ pub const TOKEN: Address = Address([0x77; 20]);
 pub const ETH: u128 = 10u128.pow(18);
 /// Where `.ci/setup` puts `anvil`.
 pub const TOOLS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools");
+pub const GATES_KEY: &str = "-k 'command:quorate-gate member'";
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub const POLICY: &str = r#"chain = 31337
@@ -59,7 +60,7 @@ impl Rig {
     /// `mining` is for `anvil`. The gate runs, and the relay does not.
     pub fn new(count: usize, mining: &str) -> Self {
         let (desk, runtime) =
-            (Desk::with_cluster(ONE_NODE, &["ann", "backend", "gate"]), Runtime::new().unwrap());
+            (Desk::with_cluster(ONE_NODE, &["ann", "backend"]), Runtime::new().unwrap());
         let read = |who| {
             quorate_keys::read_secret_key(
                 desk.path(&format!("{who}.key")),
@@ -67,10 +68,13 @@ impl Rig {
             )
             .unwrap()
         };
-        let keys = ["ann", "backend", "gate"].map(|who| (who, read(who)));
+        let keys = ["ann", "backend"].map(|who| (who, read(who)));
+        make_token(&desk);
+        let gate = quorate_keys::read_public_key(desk.path("gate.pub").to_str().unwrap()).unwrap();
         let mut members = Vec::from_iter(
             keys.iter().map(|(who, key)| Member::voter(who.parse().unwrap(), key.public_key())),
         );
+        members.push(Member::voter("gate".parse().unwrap(), gate));
         (members[1].weight, members[2].weight, members[2].may_open) = (0, 0, false);
         let config = Config {
             rules: ["small=1 of gate", "slow=1 of gate", "manned=1 of ann; 1 of gate"]
@@ -90,7 +94,13 @@ impl Rig {
                     .first_epoch(format!("v{nth}").parse().unwrap(), config.clone())
                     .await
                     .unwrap();
-                client.found(Link::found(first, keys.iter().map(|it| &it.1))).await.unwrap()
+                let message = first.founding_message();
+                desk.write("message", &message);
+                let signed = desk.ok(&with_tools("quorate-gate member sign < message"));
+                let by_gate = Endorsement { key: gate, signature: signed.trim().parse().unwrap() };
+                let founders = keys.iter().map(|it| Endorsement::new(&it.1, &message));
+                let link = Link::genesis(first.into(), founders.chain([by_gate]).collect());
+                client.found(link).await.unwrap()
             };
             let vaults: Vec<_> = stream::iter(0..count).map(found).buffered(16).collect().await;
             (client, vaults)
@@ -99,7 +109,6 @@ impl Rig {
             vaults.iter().map(|it| (it.epoch.committee().to_string(), json!(it.epoch.genesis())));
         desk.write("pins.json", Value::from_iter(pins).to_string());
         desk.write("policy.toml", POLICY);
-        make_token(&desk);
         let added = desk.ok(&with_tools("quorate-gate add --pins pins.json"));
         let account = |nth| {
             added.lines().find_map(|it| it.strip_prefix(&format!("v{nth} "))).unwrap()[..42]
@@ -111,7 +120,7 @@ impl Rig {
             start(&desk, "anvil", &format!("anvil --port 0 {mining}")),
         );
         let rpc = format!("http://{}", await_line(&desk, "anvil", "Listening on "));
-        let (ethereum, [_, (_, backend), _]) = (Ethereum::new(&rpc).unwrap(), keys);
+        let (ethereum, [_, (_, backend)]) = (Ethereum::new(&rpc).unwrap(), keys);
         let mut rig = Self {
             vaults,
             accounts,
@@ -135,6 +144,13 @@ impl Rig {
         self.gate = None;
         self.gate = Some(start(&self.desk, "gate", "quorate-gate run"));
         self.await_line("gate", "listens at ");
+    }
+
+    /// The gate makes a new key, and Ann puts it in place of the first in `v0`. The gate is not started again.
+    pub fn replace_gates_key(&self, options: &str) {
+        self.desk.ok(&with_tools("quorate-gate key --new > heir.pub"));
+        let replace = "quorate key replace gate.pub heir.pub --policies . -k ann.key";
+        self.desk.json(&with_tools(&format!("{replace} {GATES_KEY} {options}")));
     }
 
     /// Kills the relay that runs, if one does.
@@ -277,20 +293,19 @@ impl Rig {
 const GATE: &str = r#"module = "/usr/lib/softhsm/libsofthsm2.so"
 token = "assets"
 pin_file = "pin"
-keys = ["gate.key"]
 cluster = "net/cluster.toml"
 record = "gate.db"
 socket = "gate.sock"
 "#;
 
-/// Makes the gate's settings, its token and its record.
+/// Makes the gate's settings, its token, its record and its key as a member, whose public half is `gate.pub`.
 pub fn make_token(desk: &Desk) {
     desk.write("gate.toml", GATE);
     desk.ok("mkdir tokens && echo 1234 > pin && echo \"directories.tokendir = $PWD/tokens\" > softhsm2.conf");
     desk.ok(&with_tools(
         "softhsm2-util --init-token --free --label assets --pin 1234 --so-pin 5678",
     ));
-    desk.ok(&with_tools("quorate-gate init"));
+    desk.ok(&with_tools("quorate-gate init && quorate-gate key > gate.pub"));
 }
 
 pub fn with_tools(command: &str) -> String {

@@ -42,6 +42,23 @@ fn an_add_that_is_killed_at_any_write_leaves_every_vault_one_key_that_signs() {
 }
 
 #[test]
+fn a_new_member_key_that_is_killed_at_any_write_leaves_one_that_signs() {
+    let desk = desk();
+    desk.ok("cp -r tokens before");
+    for moment in 1.. {
+        desk.ok("rm -r tokens && cp -r before tokens");
+        let doomed = format!("DIE_AT={moment} LD_PRELOAD=$PWD/faulty.so quorate-gate key --new");
+        if desk.run(&with_tools(&doomed)).0 == 0 {
+            assert!(moment > 1, "it was never killed");
+            break;
+        }
+        let new = desk.ok(&with_tools("quorate-gate key --new"));
+        assert_ne!(new, desk.read("gate.pub"), "at {moment}");
+        assert_eq!(desk.ok(&with_tools("quorate-gate key")), new, "at {moment}");
+    }
+}
+
+#[test]
 fn a_passing_fault_gives_no_vault_a_second_key() {
     let desk = desk();
     let funded = desk.ok(&with_tools(&add("funded", 1)));

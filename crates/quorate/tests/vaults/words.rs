@@ -29,8 +29,7 @@ fn an_old_payment_tells_that_its_gates_key_was_revoked() {
     rig.start_relay("--confirmations 1");
     rig.open("w-1", "1 ETH");
     rig.await_status("w-1", "is paid by");
-    rig.desk.ok("quorate key generate next.key");
-    rig.desk.json("quorate key replace gate.pub next.pub --revoke -k ann.key -k next.key");
+    rig.replace_gates_key("--revoke");
     let (code, said) = rig.desk.run(&rig.payment("w-1"));
     assert!(code == 0 || said.contains("revoked"), "it exits with {code}: {said}");
 }

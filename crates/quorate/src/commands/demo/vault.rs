@@ -8,15 +8,15 @@ use crate::terminal::print;
 use anyhow::{Context, Result, ensure};
 use quorate_client::{Client, ClusterFile};
 use quorate_cluster::LocalCluster;
-use quorate_crypto::Algorithm;
+use quorate_crypto::{Algorithm, PublicKey, Signature};
 use quorate_policy::{Address, Amount, Policy, Transfer};
 use quorate_protocol::reply::{CommitteeView, Outcome};
-use quorate_protocol::{Choice, Config, Link, Member, Open, Payload};
+use quorate_protocol::{Choice, Config, Endorsement, Link, Member, Open, Payload};
 use quorate_relay::ethereum::Ethereum;
 use quorate_relay::status::{RelayClient, State, Status};
 use serde_json::json;
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 use tokio::process::{Child, Command};
@@ -51,9 +51,8 @@ pub async fn tell(
         sleep(pause).await;
         print(format!("\n{}. {title}", steps.next().unwrap_or_default()))
     };
-    let people =
-        ["alice", "bob", "carol", "backend", "gate"].map(|it| Person::new(it, Algorithm::Ed25519));
-    let [alice, bob, carol, backend, gate] = &people;
+    let people = ["alice", "bob", "carol", "backend"].map(|it| Person::new(it, Algorithm::Ed25519));
+    let [alice, bob, carol, backend] = &people;
     let (policy, mut programs) = (Policy::parse(POLICY)?, Programs { folder, running: Vec::new() });
     let acme = policy.address("Acme").context("the policy names Acme")?;
 
@@ -69,14 +68,19 @@ pub async fn tell(
     say("anvil", format!("chain {} at {rpc}", ethereum.chain().await?))?;
 
     step("The members found a vault. Its first epoch holds the hash of its policy.").await?;
-    let genesis = client.first_epoch("vault".parse()?, config(&people, &policy)?).await?;
-    let view = client.found(Link::found(genesis, people.iter().map(|it| &it.key))).await?;
+    let gate = programs.make_gate(cluster, module).await?;
+    let config = config(&people, gate, &policy)?;
+    let genesis = client.first_epoch("vault".parse()?, config).await?;
+    let message = genesis.founding_message();
+    let mut founders = Vec::from_iter(people.iter().map(|it| Endorsement::new(&it.key, &message)));
+    founders.push(Endorsement { key: gate, signature: programs.sign_as_gate(&message).await? });
+    let view = client.found(Link::genesis(genesis.into(), founders)).await?;
     for line in RULES.map(String::from).into_iter().chain(policy.describe()) {
         print(format!("   {line}"))?;
     }
 
     step("The gate makes the vault's asset key in SoftHSM, and a relay connects it.").await?;
-    let account = programs.start_gate(cluster, module, gate, &view).await?;
+    let account = programs.start_gate(&view).await?;
     let relay = programs.start_relay(cluster, &rpc).await?;
     ethereum
         .call("anvil_setBalance", json!([account, format!("{:#x}", 100 * 10u128.pow(18))]))
@@ -124,9 +128,10 @@ pub async fn tell(
 }
 
 /// The three people rotate it, and each may stop a payment. The backend only opens, and the gate only votes.
-fn config(people: &[Person; 5], policy: &Policy) -> Result<Config> {
+fn config(people: &[Person; 4], gate: PublicKey, policy: &Policy) -> Result<Config> {
     let mut members =
         Vec::from_iter(people.iter().map(|it| Member::voter(it.name, it.key.public_key())));
+    members.push(Member::voter("gate".parse()?, gate));
     (members[3].weight, members[4].weight, members[4].may_open) = (0, 0, false);
     let config = Config {
         rules: RULES.map(str::parse).into_iter().collect::<Result<_, _>>()?,
@@ -191,16 +196,9 @@ impl Programs<'_> {
             .with_context(|| format!("{} did not start", program.display()))?
     }
 
-    /// Returns the vault's address.
-    async fn start_gate(
-        &mut self,
-        cluster: &LocalCluster,
-        module: &Path,
-        gate: &Person,
-        view: &CommitteeView,
-    ) -> Result<Address> {
-        let (folder, program) =
-            (self.folder, &std::env::current_exe()?.with_file_name("quorate-gate"));
+    /// Makes its token, its settings and its record, and returns its key as a member.
+    async fn make_gate(&self, cluster: &LocalCluster, module: &Path) -> Result<PublicKey> {
+        let (folder, program) = (self.folder, &gate_program()?);
         fs::create_dir(folder.join("tokens"))?;
         fs::write(
             folder.join("softhsm2.conf"),
@@ -210,13 +208,27 @@ impl Programs<'_> {
             ["--init-token", "--free", "--label", "assets", "--pin", "1234", "--so-pin", "5678"];
         self.run(Path::new("softhsm2-util"), &token).await?;
         fs::write(folder.join("pin"), "1234\n")?;
-        quorate_keys::write_secret_key(folder.join("gate.key"), &gate.key, None)?;
         let settings = json!({
-            "module": std::path::absolute(module)?, "token": "assets", "pin_file": "pin", "keys": ["gate.key"],
+            "module": std::path::absolute(module)?, "token": "assets", "pin_file": "pin",
             "cluster": cluster.cluster_file(), "record": "gate.db", "socket": "gate.sock",
         });
         fs::write(folder.join("gate.toml"), toml::to_string(&settings)?)?;
         self.run(program, &["init"]).await?;
+        Ok(self.run(program, &["key"]).await?.trim().parse()?)
+    }
+
+    async fn sign_as_gate(&self, message: &[u8]) -> Result<Signature> {
+        let path = self.folder.join("message");
+        fs::write(&path, message)?;
+        let mut command = self.command(&gate_program()?, &["member", "sign"]);
+        let signing = command.stdin(File::open(path)?).stdout(Stdio::piped()).spawn()?;
+        let signed = String::from_utf8(signing.wait_with_output().await?.stdout)?;
+        signed.trim().parse().ok().context("the gate did not sign the founding")
+    }
+
+    /// Returns the vault's address.
+    async fn start_gate(&mut self, view: &CommitteeView) -> Result<Address> {
+        let program = &gate_program()?;
         let added = self.run(program, &["add", &format!("vault={}", view.epoch.genesis())]).await?;
         self.start(program, &["run"], "listens at ").await?;
         added.split(' ').nth(1).unwrap_or_default().parse().map_err(anyhow::Error::msg)
@@ -241,6 +253,10 @@ impl Programs<'_> {
         ]);
         RelayClient::new(&self.start(&std::env::current_exe()?, &args, "metrics are at ").await?)
     }
+}
+
+fn gate_program() -> Result<PathBuf> {
+    Ok(std::env::current_exe()?.with_file_name("quorate-gate"))
 }
 
 fn lacking(program: &Path) -> String {
