@@ -67,15 +67,20 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// Verifies a voucher and adds it. One by a revoked key is passed over, since a thief may have made it.
-    pub fn take(
+    fn take(
         &mut self,
         voucher: &Voucher,
         chain: &[&Epoch],
         policies: &Policies,
     ) -> Result<(), Untaken> {
         voucher.check_for_audit(chain, |it| policies.get(it).cloned())?;
-        if chain.last().is_some_and(|live| live.has_revoked(&voucher.gate.key)) {
+        self.add(voucher, chain.last().expect("the voucher is of this chain"))
+    }
+
+    /// Adds a voucher that is [verified](Voucher::check_for_audit). It is passed over if `newest`, the last epoch
+    /// that is known of its vault, has revoked its key, since a thief may then have made it.
+    pub fn add(&mut self, voucher: &Voucher, newest: &Epoch) -> Result<(), Untaken> {
+        if newest.has_revoked(&voucher.gate.key) {
             return Ok(());
         }
         let place = |it: Option<Landing>| it.map(|it| (it.chain, it.from, it.nonce));

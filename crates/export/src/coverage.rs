@@ -5,11 +5,12 @@ use crate::payments::payable;
 use crate::{AllowedGaps, Entry, Refused};
 use anyhow::{Result, bail};
 use quorate_client::{Client, now_ms};
+use quorate_crypto::PublicKey;
 use quorate_protocol::dating::Dating;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Gap, GapCause, Items, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
-use quorate_protocol::{Failure, Id, Millis, Name, Reference, Refusal, Topic};
+use quorate_protocol::{Epoch, Failure, Id, Millis, Name, Reference, Refusal, Topic};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use std::collections::{BTreeMap, BTreeSet};
@@ -114,7 +115,10 @@ pub struct Coverage {
     asked_until_ms: Option<Millis>,
     /// Likewise, the approvals of a vault whose payments it does not mark as final.
     #[serde(skip)]
-    pub(super) unsettled: BTreeSet<Reference>,
+    unsettled: BTreeSet<Reference>,
+    /// Likewise, the references that each key of a gate has vouched for.
+    #[serde(skip)]
+    vouched: BTreeMap<PublicKey, BTreeSet<Reference>>,
 }
 
 impl Coverage {
@@ -148,7 +152,15 @@ impl Coverage {
             open_proposals: Vec::new(),
             asked_until_ms: None,
             unsettled: BTreeSet::new(),
+            vouched: BTreeMap::new(),
         }
+    }
+
+    /// The payments that the next export must ask about again, if its chain ends with `live`: those that were not
+    /// final, and those whose vouchers no longer count.
+    pub(super) fn carried(&self, live: &Epoch) -> BTreeSet<Reference> {
+        let void = self.vouched.iter().filter(|(key, _)| live.has_revoked(key));
+        self.unsettled.iter().chain(void.flat_map(|(_, all)| all)).cloned().collect()
     }
 
     /// Whether all that the retention has dropped had ended when this export began, and opened before its end.
@@ -181,6 +193,7 @@ impl Coverage {
     pub fn read(path: &Path, committees: &[Name]) -> Result<BTreeMap<Name, Self>> {
         let (mut all, mut open, mut proposals) = (BTreeMap::new(), None, Vec::new());
         let (mut asked_until_ms, mut unsettled) = (None, BTreeSet::new());
+        let mut vouched = BTreeMap::<_, BTreeSet<_>>::new();
         let broken = || Refused::Usage("it is not a whole audit export".into());
         let values = serde_json::Deserializer::from_reader(quorate_files::open_text(path)?);
         for value in values.into_iter::<Box<RawValue>>() {
@@ -196,6 +209,9 @@ impl Coverage {
                     _ = unsettled.remove(&it.reference)
                 }
                 (Ok(Entry::Payment(it)), Some(_)) => _ = unsettled.insert(it.reference),
+                (Ok(Entry::Voucher(it)), Some(_)) => {
+                    _ = vouched.entry(it.gate.key).or_default().insert(it.reference)
+                }
                 // Only a vault's certificates are worth parsing. They come before its payments.
                 (Err(_), Some(_)) if value.get().contains("\"policy\"") => {
                     let found = serde_json::from_str::<Certificate>(value.get());
@@ -203,8 +219,12 @@ impl Coverage {
                 }
                 (Ok(Entry::End { coverage: Some(it), .. }), Some(committee)) => {
                     let unsettled = std::mem::take(&mut unsettled);
+                    let vouched = std::mem::take(&mut vouched);
                     let open_proposals = std::mem::take(&mut proposals);
-                    all.insert(committee, Self { open_proposals, asked_until_ms, unsettled, ..it });
+                    all.insert(
+                        committee,
+                        Self { open_proposals, asked_until_ms, unsettled, vouched, ..it },
+                    );
                     open = None;
                 }
                 (Ok(Entry::Export { .. } | Entry::End { .. }), _) | (_, None) => bail!(broken()),

@@ -4,7 +4,7 @@
 //! nonce knows that the vault has paid nothing else.
 
 use quorate_client::Policies;
-use quorate_client::ledger::{Ledger, Settlement, Vouched};
+use quorate_client::ledger::{Ledger, Settlement, Untaken, Vouched};
 use quorate_client::words::count;
 use quorate_crypto::Hash;
 use quorate_gate_api::{TransactionHash, Voucher, gates};
@@ -14,12 +14,16 @@ use quorate_protocol::{Epoch, Reference};
 use serde::{Serialize, Serializer};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 /// The approvals of one vault, and the gate's word for each.
 #[derive(Default)]
 pub struct Payments {
     pub(crate) ledger: Ledger,
     approved: BTreeSet<Reference>,
+    /// What the ledger is made from once all files are read, since the last may revoke a gate's key.
+    vouchers: Vec<Voucher>,
+    words: Vec<Settlement>,
 }
 
 /// What a relay says of one approval.
@@ -54,10 +58,22 @@ impl Payments {
         self.approved.extend(payable(certificate).cloned());
     }
 
+    /// The caller has verified it.
+    pub(crate) fn note_voucher(&mut self, voucher: Voucher) {
+        self.vouchers.push(voucher);
+    }
+
     /// Its approval may be in an earlier export.
     pub(crate) fn settle(&mut self, word: Settlement) {
-        self.ledger.settle(&word);
-        self.approved.insert(word.reference);
+        self.approved.insert(word.reference.clone());
+        self.words.push(word);
+    }
+
+    /// Makes the ledger of all that was noted. `newest` is the last epoch that is known of the vault.
+    pub(crate) fn close(&mut self, newest: &Epoch) -> Result<(), Untaken> {
+        take(&mut self.vouchers).iter().try_for_each(|it| self.ledger.add(it, newest))?;
+        take(&mut self.words).iter().for_each(|it| self.ledger.settle(it));
+        Ok(())
     }
 
     fn lacking(&self) -> Vec<&Reference> {

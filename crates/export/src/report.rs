@@ -6,7 +6,7 @@
 use crate::dates::{self, exact_time};
 use crate::{Coverage, Entry, Voucher};
 use anyhow::Result;
-use quorate_client::ledger::Ledger;
+use quorate_client::ledger::{Ledger, Vouched};
 use quorate_client::{visible, words};
 use quorate_crypto::PublicKey;
 use quorate_files::Draft;
@@ -196,12 +196,18 @@ impl Sheet<'_> {
     fn voucher(&mut self, voucher: &Voucher) -> Result<()> {
         let vault =
             self.report.committees.iter().find(|(_, (_, it))| it.genesis() == voucher.genesis);
-        let Some((&vault, (chain, _))) = vault else { anyhow::bail!("a file has changed") };
-        // A voucher by a key that the chain revokes is in no ledger, and has a row of its own.
-        let counts =
-            chain.links.last().is_some_and(|it| !it.epoch().has_revoked(&voucher.gate.key));
-        let merged =
-            self.report.ledgers[&vault].entries().get(&voucher.reference).filter(|_| counts);
+        let Some((&vault, (chain, newest))) = vault else { anyhow::bail!("a file has changed") };
+        // A voucher by a revoked key is in no ledger. It has a row of its own, unless one that counts says the same.
+        let counts = !newest.has_revoked(&voucher.gate.key);
+        let merged = self.report.ledgers[&vault].entries().get(&voucher.reference);
+        let is_repeated = |it: &Vouched| match voucher.transaction {
+            Some(landing) => it.candidates.contains(&landing),
+            None => it.candidates.is_empty(),
+        };
+        if !counts && merged.is_some_and(is_repeated) {
+            return Ok(());
+        }
+        let merged = merged.filter(|_| counts);
         let place =
             (vault, voucher.reference.clone(), voucher.transaction.map(|it| it.hash), counts);
         if merged.is_some_and(|it| it.transaction() != voucher.transaction)

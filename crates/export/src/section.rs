@@ -134,7 +134,7 @@ impl<H: Host> Section<'_, H> {
         Ok(written)
     }
 
-    /// `carried` are the approvals of earlier exports whose payments were not final.
+    /// `carried` are the approvals of earlier exports whose payments were not final, or whose vouchers no longer count.
     async fn add_payments(
         &mut self,
         (vault, chain): (Name, &Chain),
@@ -331,10 +331,7 @@ impl Export {
         append: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<Summary> {
         let Self { since_ms: since, until_ms: until, allow_gaps, .. } = *self;
-        let mut previous = self.after.get(&committee).cloned();
-        let carried = previous.as_mut().map(|it| std::mem::take(&mut it.unsettled));
-        let carried =
-            carried.filter(|_| !planted!("export-forgets-open-payments")).unwrap_or_default();
+        let previous = self.after.get(&committee).cloned();
         let since = previous.as_ref().map(|it| it.complete_until_ms).or(since);
         let asked = since.unwrap_or(0)..until.unwrap_or(Millis::MAX);
         if asked.is_empty() {
@@ -442,7 +439,10 @@ impl Export {
                 Err(why) => return Err(why.into()),
             }
         }
-        export.add_payments((committee, &chain), carried).await?;
+        let earlier =
+            self.after.get(&committee).filter(|_| !planted!("export-forgets-open-payments"));
+        let carried = earlier.zip(chain.links.last()).map(|(it, last)| it.carried(last.epoch()));
+        export.add_payments((committee, &chain), carried.unwrap_or_default()).await?;
         views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
         let (mut coverage, last_listing) = contents.coverage().await?;
         for listing in listed.listings.into_iter().chain([last_listing]) {

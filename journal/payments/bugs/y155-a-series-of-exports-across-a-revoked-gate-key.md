@@ -1,6 +1,6 @@
-# Y155: a series of exports counts the voucher of a revoked gate's key
+# Y155: a series of exports counted the voucher of a revoked gate's key
 
-> Open. What `verify` counts depends on the order of the files. It is a way round the fix of Z13.
+> What `verify` counted depended on the order of the files, which was a way round the fix of Z13. It now judges vouchers once all files are read.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0. Release 0.10.0 has it too.
 
@@ -15,8 +15,12 @@
 
 **How it showed.** The first order counted 2 transactions and no approval without a voucher. The second counted 1 and 1. That showed in 2 runs of 2, and not without `--revoke`. With a fresh export of all time as a third file, the spreadsheet once had two `sign` rows for `w-1`.
 
-**Cause.** By reading, `take` in `crates/client-core/src/ledger.rs` judges a voucher by the chain that it has read so far. Also, `--after` never asks again about a final payment whose voucher's key has since been revoked.
+**Cause.** The ledger judged each voucher by the chain that had been read so far, while the spreadsheet went by the longest. And `--after` never asked again about a final payment.
 
-**Cure.** None was tried. The cause suggests judging vouchers after all the files' epochs are read, and carrying such a payment into the next export.
+**Fix.** A voucher's signature is still checked where it stands, and the ledger is made after the last file. It goes by the newest epoch that the files or the machine's pin show, as the clearance of an approval already did. The spreadsheet leaves out a revoked key's row if a voucher that counts says the same, and keeps any other, which may be a thief's. `--after` asks again about each payment of the export before it whose voucher's key is now revoked.
 
-**Test.** None.
+An export knows only the one before it. So payments of earlier months stay "without a voucher", which is true, until an export of all time renews them.
+
+**Test.** `a_voucher_by_a_revoked_key_counts_in_no_order_of_the_files_and_the_next_export_renews_it` in [`audits.rs`](../../../crates/quorate/tests/vaults/audits.rs) runs the steps above on real processes. It fails with the earlier `quorate`.
+
+**Cost.** `verify` keeps each voucher until the end, which is a few hundred bytes for each transaction.

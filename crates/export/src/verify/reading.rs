@@ -1,13 +1,12 @@
 //! Every file is a sequence of JSON values, so a chain, a certificate and an audit export all take
 //! one path, and an export of any size is read a value at a time.
 
-use super::{Findings, holds::Holds, usage};
+use super::{Findings, holds, holds::Holds, usage};
 use crate::{Coverage, Entry, Payments, Voucher};
 use anyhow::{Context, Result, bail};
 use quorate_client::ClusterFile;
 use quorate_client::Policies;
 use quorate_client::completeness::Section;
-use quorate_client::ledger::Untaken;
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_files::{json::parse_json, open_text};
 use quorate_gate_api::VoucherError;
@@ -103,6 +102,10 @@ impl<'a> Verifier<'a> {
             return Err(unverified("these files hold no proof"));
         }
         verifier.committees.values().try_for_each(|it| pins.check_descent(it.last()))?;
+        for it in verifier.committees.values_mut() {
+            let newest = holds::newest(pins, it.last())?;
+            it.payments.close(&newest).map_err(unverified).context(it.committee)?;
+        }
         Ok(verifier)
     }
 
@@ -158,7 +161,7 @@ impl<'a> Verifier<'a> {
                     self.unproven += 1;
                 }
                 Some(Entry::Voucher(it)) => {
-                    self.take_voucher(&it).with_context(|| format!("entry {}", read + 1))?
+                    self.take_voucher(*it).with_context(|| format!("entry {}", read + 1))?
                 }
                 Some(Entry::Policy(text)) => {
                     _ = self.policies.add(Policy::parse(&text).map_err(unverified)?)
@@ -261,7 +264,7 @@ impl<'a> Verifier<'a> {
         Ok(())
     }
 
-    fn take_voucher(&mut self, voucher: &Voucher) -> Result<()> {
+    fn take_voucher(&mut self, voucher: Voucher) -> Result<()> {
         let stranger =
             || unverified("the voucher is not signed by a gate of a vault in these files");
         let findings = self
@@ -271,16 +274,17 @@ impl<'a> Verifier<'a> {
             .ok_or_else(stranger)?;
         let chain = Vec::from_iter(findings.chain.links.iter().map(|it| &**it.epoch()));
         loop {
-            match findings.payments.ledger.take(voucher, &chain, &self.policies) {
-                Ok(()) => return Ok(()),
-                Err(Untaken::Unverified(why @ VoucherError::Lacks(hash))) => {
+            match voucher.check_for_audit(&chain, |it| self.policies.get(it).cloned()) {
+                Ok(()) => break,
+                Err(why @ VoucherError::Lacks(hash)) => {
                     let lack = || unverified(format!("{why}; pass --policies FOLDER"));
                     self.policies.add((self.documents)(hash)?.ok_or_else(lack)?);
                 }
-                Err(Untaken::Unverified(_)) => return Err(stranger()),
-                Err(why) => return Err(unverified(why)),
+                Err(_) => return Err(stranger()),
             }
         }
+        findings.payments.note_voucher(voucher);
+        Ok(())
     }
 
     fn take_certificate(&mut self, certificate: Certificate) -> Result<()> {

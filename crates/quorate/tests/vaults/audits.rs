@@ -98,3 +98,39 @@ fn monthly_exports_have_each_payment_once_with_the_transaction_that_was_mined() 
         assert!(mined.iter().all(|hash| sheet.contains(hash)) && !sheet.contains(&pending));
     }
 }
+
+#[test]
+fn a_voucher_by_a_revoked_key_counts_in_no_order_of_the_files_and_the_next_export_renews_it() {
+    let mut rig = Rig::new(1, "");
+    rig.start_relay("--confirmations 1");
+    rig.open("w-1", "1 ETH");
+    rig.await_status("w-1", "is paid by");
+    let export = |rig: &Rig, options: &str| {
+        rig.desk.ok(&format!("quorate audit export v0 --relay {} {options}", rig.relay_url()))
+    };
+    export(&rig, "--out jan.jsonl");
+    rig.replace_gates_key("--revoke");
+    rig.start_gate();
+    rig.await_status("w-1", "is paid by");
+    rig.desk.ok("quorate audit export v0 --after jan.jsonl --out bare.jsonl");
+    export(&rig, "--after jan.jsonl --out feb.jsonl");
+
+    let stranger = "QUORATE_HOME=stranger QUORATE_CLUSTER=net/cluster.toml";
+    let verify = |files: &str, words: &str| {
+        rig.desk.exits(
+            0,
+            &format!("rm -rf stranger all.csv; {stranger} quorate verify {files} --csv all.csv"),
+            words,
+        );
+        assert_eq!(rig.desk.read("all.csv").matches(",payment,sign,").count(), 1, "{files}");
+    };
+    let unvouched = "0 transactions, 0 never paid, and 1 approval without a voucher";
+    for files in ["jan.jsonl bare.jsonl", "bare.jsonl jan.jsonl"] {
+        verify(files, unvouched);
+    }
+    for files in ["jan.jsonl feb.jsonl", "feb.jsonl jan.jsonl"] {
+        verify(files, "1 transaction, 0 never paid, and 0 approvals without a voucher");
+    }
+    // This machine's pin knows of the revocation.
+    rig.desk.exits(0, "quorate verify jan.jsonl", unvouched);
+}
