@@ -46,10 +46,12 @@ pub struct Comparison {
     pub round_trip_ms: u64,
     /// The longest that a sync and a round trip may take, to go by theirs.
     pub sound_delay_ms: Option<u64>,
-    /// It is denied CPU that it needs, and they are not.
+    /// It is denied CPU that it needs, and they have not been of late.
     pub is_denied_cpu: bool,
     /// It is denied much more than they are.
     pub may_be_denied_cpu: bool,
+    /// Its requests queue for the CPU, or have for the last seconds.
+    pub is_pressed: bool,
     /// One of them says that it is slow.
     pub is_any_slow: bool,
     /// The requests a second of the shards that it leads.
@@ -79,6 +81,8 @@ pub struct Fitness {
     /// For how long it has seen the present sync under way, and when it last looked.
     watched_ms: u64,
     watched_at: u64,
+    /// It is slow for lack of CPU, which it may have again by now.
+    was_starved: bool,
     is_starved: bool,
     denied_ticks: u32,
     slow_until: u64,
@@ -143,6 +147,12 @@ impl Fitness {
     }
 
     /// Whether it is slow, and for lack of CPU.
+    pub fn was_starved(&self) -> bool {
+        self.was_starved
+    }
+
+    /// Whether it has been short of CPU ever since. It stays slow for much longer, but only
+    /// that is a reason to turn a request away.
     pub fn is_starved(&self) -> bool {
         self.is_starved
     }
@@ -178,7 +188,8 @@ impl Fitness {
         self.denied_ticks =
             u32::from(peers.may_be_denied_cpu) * self.denied_ticks.saturating_add(1);
         let (starves, hangs) = (self.starves(now, peers), self.hangs(peers));
-        self.is_starved = starves || self.is_starved && self.is_slow(now);
+        self.was_starved = starves || self.was_starved && self.is_slow(now);
+        self.is_starved = starves || self.is_starved && self.was_starved && peers.is_pressed;
         let search_ms = self.searches.front().map(|since| now - since);
         let search_ms = search_ms.filter(|it| *it >= LONG_SEARCH_MS);
         // Or the sync that follows would pass for fast while it is young.

@@ -61,7 +61,7 @@ fn a_starved_node_leads_nothing_and_forwards_little_until_it_is_fed() {
     let node = script.replicas(0)[0];
     script.keep_reading(node, 1000);
     assert_eq!(script.leads(node), 2);
-    script.world.set_load(node, Load { running: 20, waiting: 80 });
+    script.world.set_load(node, Load::new(20, 80));
     script.keep_reading(node, 300);
     assert_eq!(script.leads(node), 0);
     assert!(script.fleet(node).reports[node as usize].held_back[0].contains("CPU"));
@@ -83,7 +83,7 @@ fn a_starved_node_leads_nothing_and_forwards_little_until_it_is_fed() {
 fn beside_busy_peers_a_leader_hands_over_once_its_starvation_has_lasted() {
     let mut script = Script::new(Scenario::calm(5, 5, 10));
     let node = script.replicas(0)[0];
-    let waiting = |waiting| Load { running: 20, waiting };
+    let waiting = |waiting| Load::new(20, waiting);
     script.world.ids().for_each(|id| script.world.set_load(id, waiting(25)));
     for (percent, ms) in [(80, 1200), (25, 300)].repeat(3) {
         script.world.set_load(node, waiting(percent));
@@ -100,7 +100,7 @@ fn a_fleet_that_is_starved_all_over_moves_no_leader() {
     let mut script = Script::new(Scenario::calm(5, 5, 10));
     let node = script.replicas(0)[0];
     for id in script.world.ids() {
-        script.world.set_load(id, Load { running: 20, waiting: if id == node { 80 } else { 45 } });
+        script.world.set_load(id, Load::new(20, if id == node { 80 } else { 45 }));
     }
     script.keep_reading(node, 3000);
     assert_eq!(script.leads(node), 2);

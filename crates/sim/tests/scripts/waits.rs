@@ -117,24 +117,26 @@ fn leadership_leaves(slow_down: impl Fn(&mut Script, NodeId, u64)) {
 }
 
 #[test]
-fn a_busy_shard_leaves_a_crowded_node_within_a_second_and_returns_once_it_has_room() {
+fn a_busy_shard_leaves_a_crowded_node_within_three_seconds_and_returns_once_it_has_long_had_room() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     let shard = script.replicas(0);
     script.get_busy(shard[1]);
     let leader_after = |script: &mut Script, waiting: [u8; 5], opens| {
         let opens = script.opens(shard[1], opens);
         for (node, waiting) in shard.iter().zip(waiting) {
-            script.world.set_load(*node, quorate_core::Load { running: 10, waiting });
+            script.world.set_load(*node, quorate_core::Load::new(10, waiting));
         }
         let wait = worst(&script.waits_for(shard[1], opens, 10));
         assert!(wait <= 60, "an open waited {wait} ms");
         shard.iter().position(|node| script.world.metrics(*node).unwrap().leading == 1).unwrap()
     };
     let before = script.elections();
-    assert_eq!(leader_after(&mut script, [60; 5], 100), 0);
-    assert_eq!(leader_after(&mut script, [60, 12, 60, 2, 8], 90), 3);
+    assert_eq!(leader_after(&mut script, [60, 12, 60, 2, 8], 100), 0);
+    assert_eq!(leader_after(&mut script, [60, 12, 60, 2, 8], 190), 3);
     assert_eq!(leader_after(&mut script, [60, 12, 60, 2, 8], 250), 3);
-    assert_eq!(leader_after(&mut script, [2; 5], 250), 0);
+    assert_eq!(leader_after(&mut script, [2; 5], 1000), 3);
+    assert_eq!(leader_after(&mut script, [2; 5], 2000), 0);
+    assert_eq!(leader_after(&mut script, [60; 5], 500), 0);
     assert_eq!(script.elections() - before, 2);
 }
 
@@ -147,7 +149,7 @@ fn a_crowded_node_gives_its_shard_to_the_leading_zone_though_another_is_idler() 
     script.get_busy(neighbour);
     let (opens, before) = (script.opens(neighbour, 400), script.elections());
     for (node, waiting) in [(leader, 60), (neighbour, 12), (1, 2), (2, 2), (4, 2)] {
-        script.world.set_load(node, quorate_core::Load { running: 10, waiting });
+        script.world.set_load(node, quorate_core::Load::new(10, waiting));
     }
     script.waits_for(neighbour, opens, 10);
     assert_eq!((script.replicas(0)[0], script.elections() - before), (neighbour, 1));

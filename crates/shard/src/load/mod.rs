@@ -1,6 +1,9 @@
 //! How hard pressed a node is, and what a shard would add to another.
 
+mod trend;
+
 use serde::{Deserialize, Serialize};
+pub use trend::Trend;
 
 /// A node that is not pressed can afford to lead whatever it is given.
 const PRESSED_DEMAND: u32 = 90;
@@ -23,9 +26,18 @@ pub struct Load {
     pub running: u8,
     /// Ready to run, with no core free. That includes what a host steals, and being stopped.
     pub waiting: u8,
+    /// The part of that which the scheduler does not account for, so that no work of the node's can be
+    /// its cause. Peers are not told it.
+    #[serde(skip)]
+    pub stolen: u8,
 }
 
 impl Load {
+    /// A load of which nothing is known to be stolen.
+    pub const fn new(running: u8, waiting: u8) -> Self {
+        Self { running, waiting, stolen: 0 }
+    }
+
     fn demand(self) -> u32 {
         u32::from(self.running) + u32::from(self.waiting)
     }
@@ -41,11 +53,16 @@ impl Load {
         self.demand() >= PRESSED_DEMAND || self.waiting >= PRESSED_WAITING
     }
 
-    /// Whether it is denied time that it needs, while its peers wait for only `usual_waiting`.
+    /// Its waiting, if that is enough to press it.
+    pub(crate) fn crowding(self) -> Option<u8> {
+        Some(self.waiting).filter(|it| *it >= PRESSED_WAITING)
+    }
+
+    /// Whether it is denied time that it needs, while its peers have lately waited for `worst_waiting` at most.
     /// Where all wait, each is now and then far ahead of the rest, so the gap must be wide.
-    pub fn is_starved(self, usual_waiting: u8) -> bool {
+    pub fn is_starved(self, worst_waiting: u8) -> bool {
         self.demand() >= STARVED_DEMAND
-            && self.waiting >= usual_waiting.saturating_mul(3).saturating_add(PRESSED_WAITING)
+            && self.waiting >= worst_waiting.saturating_mul(3).saturating_add(PRESSED_WAITING)
     }
 
     /// Like `is_starved`, by a narrower gap, which busy peers leave room for. It proves nothing unless it lasts.
@@ -55,16 +72,15 @@ impl Load {
 
     /// The load of `heir`, once it has taken `share` percent of this node's work.
     ///
-    /// It errs high, so that a shard does not wander. A heavy shard waits behind its own packets and
-    /// syncs, and would anywhere. So it is the light ones that leave a crowded machine.
+    /// It errs high, so that a shard does not wander. What is stolen stays behind. But a leader asks for a core
+    /// more often than a follower, and so queues about twice as long on the same machine. And a heavy shard waits
+    /// behind its own packets and syncs, and would anywhere. So it is the light ones that leave a crowded machine.
     fn passed_to(self, heir: Self, share: u32) -> Self {
         let part = |of: u8| (u32::from(of) * share.min(100)).div_ceil(100) as u8;
-        let (running, waiting) = (part(self.running), part(self.waiting));
-        let waiting = if running <= LIGHT_RUNNING { waiting.min(running) } else { waiting };
-        Self {
-            running: heir.running.saturating_add(running),
-            waiting: heir.waiting.saturating_mul(2).saturating_add(waiting),
-        }
+        let (running, queueing) = (part(self.running), self.waiting.saturating_sub(self.stolen));
+        let own = part(queueing).min(if running <= LIGHT_RUNNING { running } else { u8::MAX });
+        let added = own.saturating_add(heir.waiting.min(queueing));
+        Self::new(heir.running.saturating_add(running), heir.waiting.saturating_add(added))
     }
 
     /// The demand on the busier of the two after such a move, if the move is worth making.
@@ -74,9 +90,11 @@ impl Load {
         (self.is_pressed() && there + LEAST_GAIN <= here && left < here).then_some(there.max(left))
     }
 
-    /// Whether `heir` would be pressed after such a move, and more than this node is.
+    /// Whether `heir` would be pressed after such a move, and more than this node is. Its waiting counts
+    /// twice at least, so that no shard returns to a node that it would soon leave again.
     pub(crate) fn would_overload(self, heir: Self, share: u32) -> bool {
         let there = self.passed_to(heir, share);
+        let there = Self { waiting: there.waiting.max(heir.waiting.saturating_mul(2)), ..there };
         there.is_pressed() && there.demand() > self.demand()
     }
 }
@@ -85,18 +103,30 @@ impl Load {
 mod tests {
     use super::*;
 
-    const FOLLOWER: Load = Load { running: 5, waiting: 2 };
+    const FOLLOWER: Load = Load::new(5, 2);
 
     #[test]
     fn a_heavy_shard_stays_and_a_light_one_leaves_a_crowded_machine() {
-        assert_eq!(Load { running: 25, waiting: 70 }.relieved_by(FOLLOWER, 100), None);
-        assert_eq!(Load { running: 95, waiting: 0 }.relieved_by(FOLLOWER, 100), None);
-        assert_eq!(Load { running: 8, waiting: 40 }.relieved_by(FOLLOWER, 100), Some(25));
+        assert_eq!(Load::new(25, 70).relieved_by(FOLLOWER, 100), None);
+        assert_eq!(Load::new(95, 0).relieved_by(FOLLOWER, 100), None);
+        assert_eq!(Load::new(8, 40).relieved_by(FOLLOWER, 100), Some(25));
+    }
+
+    #[test]
+    fn a_heavy_shard_leaves_a_machine_whose_time_is_stolen_but_not_for_another_such() {
+        let robbed = Load { running: 25, waiting: 55, stolen: 45 };
+        assert_eq!(robbed.relieved_by(Load::new(8, 15), 100), Some(68));
+        assert_eq!(robbed.relieved_by(Load::new(8, 45), 100), None);
+    }
+
+    #[test]
+    fn a_follower_that_queues_half_as_long_is_on_no_better_machine() {
+        assert_eq!(Load::new(3, 52).relieved_by(Load::new(1, 24), 100), None);
     }
 
     #[test]
     fn no_shard_goes_to_a_node_that_turns_opens_away() {
-        let crowded = Load { running: 8, waiting: 40 };
+        let crowded = Load::new(8, 40);
         assert_eq!(crowded.relieved_by(FOLLOWER.filled(), 100), None);
         assert!(crowded.would_overload(FOLLOWER.filled(), 10));
         assert_eq!(FOLLOWER.filled().waiting, FOLLOWER.waiting, "it must not seem starved");
@@ -104,7 +134,7 @@ mod tests {
 
     #[test]
     fn a_busy_node_gains_most_by_a_shard_that_evens_the_two_out() {
-        let (busy, heir) = (Load { running: 100, waiting: 0 }, Load { running: 40, waiting: 0 });
+        let (busy, heir) = (Load::new(100, 0), Load::new(40, 0));
         let peaks = [0, 5, 25, 60].map(|share| busy.relieved_by(heir, share));
         assert_eq!(peaks, [None, Some(95), Some(75), None]);
         assert_eq!(heir.relieved_by(FOLLOWER, 25), None);

@@ -1,0 +1,92 @@
+//! What a node's load has been for the last seconds.
+//!
+//! On a shared machine one reading says little of the next. So a leader is judged by its best, and whoever
+//! might take its place by their worst. Where nothing varies the two are the same, and the noisier the
+//! machines are, the wider a gap must be to count.
+
+use super::Load;
+
+/// Readings that come closer together than this tell nothing new.
+const READING_MS: u64 = 50;
+/// The mean goes back about this far.
+const LASTING_MS: f32 = 1500.0;
+/// A reading stands for no more than this, however long ago the last one was.
+const LONGEST_READING_MS: f32 = 500.0;
+/// The worst fades to a third in this time.
+const MEMORY_MS: f32 = 10_000.0;
+
+/// Follows one node's readings. All shares are in percent.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Trend {
+    noted_at: u64,
+    /// The means of running, waiting and what was stolen.
+    lasting: [f32; 3],
+    /// The highest that the mean of waiting has lately been.
+    worst_spell: f32,
+    /// The highest that one reading of it has.
+    worst_moment: f32,
+}
+
+impl Trend {
+    /// Adds a reading.
+    pub fn note(&mut self, now: u64, load: Load) {
+        if now < self.noted_at + READING_MS {
+            return;
+        }
+        let passed_ms = (now - std::mem::replace(&mut self.noted_at, now)) as f32;
+        let weight = passed_ms.min(LONGEST_READING_MS) / LASTING_MS;
+        for (mean, read) in self.lasting.iter_mut().zip([load.running, load.waiting, load.stolen]) {
+            *mean += weight * (f32::from(read) - *mean);
+        }
+        let kept = MEMORY_MS / (MEMORY_MS + passed_ms);
+        self.worst_spell = self.lasting[1].max(kept * self.worst_spell);
+        self.worst_moment = f32::from(load.waiting).max(kept * self.worst_moment);
+    }
+
+    /// The mean of the last seconds.
+    pub fn lasting(&self) -> Load {
+        let [running, waiting, stolen] = self.lasting.map(|it| it.round() as u8);
+        Load { running, waiting, stolen }
+    }
+
+    /// As much of the `present` load as has lasted.
+    pub fn at_best(&self, present: Load) -> Load {
+        let lasting = self.lasting();
+        Load {
+            running: lasting.running.min(present.running),
+            waiting: lasting.waiting.min(present.waiting),
+            stolen: lasting.stolen.min(present.stolen),
+        }
+    }
+
+    /// The `present` load, or that of a recent spell if it was worse.
+    pub(crate) fn at_worst(&self, present: Load) -> Load {
+        Load {
+            running: present.running.max(self.lasting().running),
+            waiting: present.waiting.max(self.worst_spell as u8),
+            ..present
+        }
+    }
+
+    /// The most that it has lately waited, if only for a moment.
+    pub(crate) fn worst_moment(&self) -> u8 {
+        self.worst_moment as u8
+    }
+}
+
+#[test]
+fn a_spell_counts_against_a_leader_once_it_has_lasted_and_against_an_heir_long_after() {
+    let (mut trend, mut now) = (Trend::default(), 0);
+    let mut after = |ms: u64, waiting| {
+        for _ in 0..ms / 100 {
+            now += 100;
+            trend.note(now, Load::new(10, waiting));
+        }
+        [Trend::at_best, Trend::at_worst].map(|it| it(&trend, Load::new(10, waiting)).waiting)
+    };
+    assert_eq!(after(20_000, 5), [5, 5]);
+    assert_eq!(after(300, 90), [21, 90]);
+    assert_eq!(after(5000, 60), [59, 60]);
+    assert_eq!(after(5000, 5), [5, 35]);
+    assert_eq!(after(25_000, 5), [5, 5]);
+}

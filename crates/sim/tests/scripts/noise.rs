@@ -1,0 +1,103 @@
+//! Machines whose hosts steal their time. All times are simulated.
+
+use crate::script::Script;
+use quorate_core::Load;
+use quorate_protocol::*;
+use quorate_sim::Scenario;
+use rand::Rng;
+use std::ops::{RangeFrom, RangeInclusive};
+
+const STEP_MS: u64 = 200;
+
+/// Three busy shards on fifteen nodes.
+struct Fleet {
+    script: Script,
+    reads: Vec<Request>,
+    tickets: RangeFrom<u64>,
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let mut script = Script::new(Scenario::calm(15, 5, 3));
+        let reads = Vec::from_iter((0..3).map(|shard| {
+            script.turn_to(shard);
+            script.reading()
+        }));
+        Self { script, reads, tickets: 0.. }
+    }
+
+    fn leads(&self, node: NodeId) -> bool {
+        self.script.world.metrics(node).unwrap().leading > 0
+    }
+
+    /// At each step, every node's waiting is drawn anew from its range, and all of it is stolen.
+    fn elections_in(
+        &mut self,
+        span_ms: u64,
+        running: u8,
+        waiting: impl Fn(NodeId) -> RangeInclusive<u8>,
+    ) -> u64 {
+        let Self { script: Script { world, .. }, reads, tickets } = self;
+        let won = |world: &quorate_sim::World| -> u64 {
+            world.ids().map(|id| world.metrics(id).unwrap().elections_won).sum()
+        };
+        let before = won(world);
+        for _ in 0..span_ms / STEP_MS {
+            for id in world.ids() {
+                let waiting = world.rng.random_range(waiting(id));
+                world.set_load(id, Load { running, waiting, stolen: waiting });
+            }
+            for (delay_ms, read) in (0..STEP_MS).step_by(2).zip(reads.iter().cycle()) {
+                world.submit_after(delay_ms, 0, tickets.next().unwrap(), read.clone());
+            }
+            world.sleep(STEP_MS);
+        }
+        won(world) - before
+    }
+}
+
+#[test]
+fn no_leader_hands_over_where_all_machines_fare_alike() {
+    assert_eq!(Fleet::new().elections_in(15_000, 8, |_| 40..=40), 0);
+    assert_eq!(Fleet::new().elections_in(15_000, 8, |_| 10..=70), 0);
+    assert_eq!(Fleet::new().elections_in(15_000, 20, |_| 0..=80), 0);
+}
+
+#[test]
+fn a_light_or_heavy_shard_soon_leaves_a_machine_that_loses_half_its_time_and_stays_away() {
+    for running in [8, 20] {
+        let mut fleet = Fleet::new();
+        let robbed = fleet.script.replicas(0)[0];
+        let waiting = |id| if id == robbed { 40..=70 } else { 0..=15 };
+        assert_eq!(fleet.elections_in(5000, running, |_| 0..=15), 0);
+        assert_eq!(fleet.elections_in(5000, running, waiting), 1, "{running}");
+        assert_eq!(fleet.elections_in(15_000, running, waiting), 0);
+        assert!(!fleet.leads(robbed));
+    }
+}
+
+#[test]
+fn a_spell_moves_no_leader_of_a_noisy_fleet_but_a_lasting_starvation_does_and_skips_a_bad_heir() {
+    let mut fleet = Fleet::new();
+    let [leader, heir, ..] = fleet.script.replicas(0)[..] else { panic!("five replicas") };
+    let usual = |id| if id == heir { 40..=60 } else { 0..=30 };
+    let starving = |id| if id == leader { 95..=95 } else { usual(id) };
+    for _ in 0..3 {
+        assert_eq!(fleet.elections_in(5000, 5, usual) + fleet.elections_in(600, 5, starving), 0);
+    }
+    assert_eq!(fleet.elections_in(5000, 5, usual) + fleet.elections_in(3000, 5, starving), 1);
+    assert!(!fleet.leads(leader) && !fleet.leads(heir));
+}
+
+#[test]
+fn a_starved_node_passes_over_an_heir_that_is_pressed_and_serves_again_once_it_is_fed() {
+    let mut fleet = Fleet::new();
+    let [leader, heir, ..] = fleet.script.replicas(0)[..] else { panic!("five replicas") };
+    let usual = |id| if id == heir { 50..=50 } else { 0..=0 };
+    let starving = |id| if id == leader { 95..=95 } else { usual(id) };
+    assert_eq!(fleet.elections_in(2000, 5, usual) + fleet.elections_in(400, 5, starving), 1);
+    assert!(!fleet.leads(heir) && fleet.script.world.metrics(leader).unwrap().starved);
+    fleet.elections_in(1000, 5, usual);
+    let metrics = fleet.script.world.metrics(leader).unwrap();
+    assert!(metrics.slow && !metrics.starved);
+}
