@@ -66,16 +66,22 @@ struct Host {
     speed: f32,
     /// It does not even read its sockets.
     is_frozen: bool,
+    /// And it can tell so afterwards.
+    is_stolen: bool,
     /// What every request waits for a core, whatever the load.
     added_ms: u64,
 }
 
 impl Host {
-    const QUIET: Self = Self { speed: 1.0, is_frozen: false, added_ms: 0 };
+    const QUIET: Self = Self { speed: 1.0, is_frozen: false, is_stolen: false, added_ms: 0 };
 
     /// Either the whole node stands still, or only its disk does.
     fn stalled_if(is_stalled: bool, freezes: bool) -> Self {
-        Self { speed: f32::from(!is_stalled), is_frozen: is_stalled && freezes, added_ms: 0 }
+        Self { speed: f32::from(!is_stalled), is_frozen: is_stalled && freezes, ..Self::QUIET }
+    }
+
+    fn stolen_if(is_stolen: bool) -> Self {
+        Self { is_stolen, ..Self::stalled_if(is_stolen, true) }
     }
 }
 
@@ -100,19 +106,27 @@ fn play_on(
     // The times at which clients made the opens that they still hold.
     let (mut held, mut late) = (VecDeque::new(), 0);
     let (mut due, mut voting, mut queued, mut unread_ms) = (0.0, 0, 0.0, 0);
+    let (mut stolen, mut frozen_ms) = (0.0f32, 0);
     for ms in 0..45_000 {
-        let Host { speed, is_frozen, added_ms } = host(ms);
+        let Host { speed, is_frozen, is_stolen, added_ms } = host(ms);
         let mut moment = Moment { wait_ms: queued / served, ..Moment::default() };
         let wait = Duration::from_secs_f32(moment.wait_ms / 1000.0);
         // A front reads a few milliseconds' worth in one turn.
         unread_ms = if moment.wait_ms > 5.0 { unread_ms + 1 } else { 0 };
         let shown =
             if bottleneck == Bottleneck::Socket { Duration::from_millis(unread_ms) } else { wait };
+        frozen_ms += usize::from(is_stolen);
         if !is_frozen {
+            // The node's meter learns of a stall after the first batch, and weighs it as 100 ms at most.
+            opens.note_theft(stolen as u8);
+            let kept = 0.5f32.powf(std::mem::take(&mut frozen_ms).min(100) as f32 / 200.0);
+            stolen = (100.0 - kept * (100.0 - stolen)) * 0.5f32.powf(1.0 / 200.0);
             let shown = shown + Duration::from_millis(added_ms);
             opens.advance(start + Duration::from_millis(ms as u64), shown);
         }
-        let has_room = bottleneck != Bottleneck::Signatures || wait < Duration::from_millis(150);
+        let has_room = bottleneck != Bottleneck::Signatures
+            || wait < Duration::from_millis(150)
+            || !opens.has_backlog();
 
         due += capacity * demand(ms);
         held.extend(std::iter::repeat_n(ms, due as usize));
@@ -296,5 +310,55 @@ fn a_node_that_takes_over_shards_after_an_outage_soon_takes_all_their_opens() {
         let all = play(layout, demand, |ms| f32::from(!OUTAGE.contains(&ms)));
         let refused_until = all.iter().rposition(|it| it.refused > 0).unwrap_or(0);
         assert!(refused_until < OUTAGE.end + 6000, "{layout:?}: {refused_until}");
+    }
+}
+
+/// Stalls of 10 to 60 ms, and now and then one of 250, which take about `share` of the time.
+fn thefts(seed: u64, share: f32) -> Vec<bool> {
+    let mut state = seed;
+    let mut draw = move || {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        ((state >> 40) as f32 + 0.5) / (1 << 24) as f32
+    };
+    let mut all = Vec::new();
+    while all.len() < 45_000 {
+        all.extend(std::iter::repeat_n(
+            false,
+            (-draw().ln() * 40.0 * (1.0 / share - 1.0)) as usize,
+        ));
+        all.extend(std::iter::repeat_n(
+            true,
+            if draw() < 0.025 { 250 } else { 10 + (draw() * 50.0) as usize },
+        ));
+    }
+    all
+}
+
+/// Every ten seconds a hot committee comes or goes, and the load grows or shrinks tenfold.
+#[test]
+fn stolen_time_refuses_nothing_of_a_surge_that_the_node_can_carry() {
+    for (seed, layout) in (0..).zip(layouts()) {
+        // A socket shows any backlog as a long wait, however small it is.
+        let load = if layout.bottleneck == Bottleneck::Socket { 0.4 } else { 0.75 };
+        for share in [0.1, 0.3, 0.5] {
+            let stolen = thefts(seed, share);
+            let demand = |ms: usize| load * (1.0 - share) * [0.1, 1.0][ms / 10_000 % 2];
+            let all = play_on(layout, demand, |ms| Host::stolen_if(stolen[ms]));
+            assert_eq!(total(&all, |it| it.refused), 0.0, "{layout:?} {share}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_hide_an_overload() {
+    for (seed, layout) in (0..).zip(layouts()) {
+        let stolen = thefts(seed, 0.3);
+        let demand = |ms| 0.7 * if OVERLOAD.contains(&ms) { 3.0 } else { 0.5 };
+        let all = play_on(layout, demand, |ms| Host::stolen_if(stolen[ms]));
+        let used = total(&all[OVERLOAD], |it| it.taken) / layout.capacity / OVERLOAD.len() as f32;
+        let [worst, settled] = [0, OVERLOAD.end - 5000].map(|from| longest_wait_ms(&all[from..]));
+        let doomed = total(&all, |it| it.doomed) / total(&all, |it| it.taken);
+        let figures = format!("{layout:?}: {used} {worst} {settled} {doomed}");
+        assert!(used > 0.5 && worst < 2000.0 && settled < 1000.0 && doomed < 0.001, "{figures}");
     }
 }

@@ -116,21 +116,43 @@ async fn replies_that_pass_the_limit_on_one_front_cost_the_hoarder_on_another() 
     assert_eq!(unread().await, 0);
 }
 
-#[tokio::test]
-async fn opens_are_shed_for_the_votes_that_wait_on_another_front() {
-    let node = beating(Setup::default()).await;
-    let mut streams = streams(&node).await;
-    // The first slice of votes keeps its front, with the others queued behind it.
+/// The first slice of votes keeps its front, with the others queued behind it, until the result is dropped.
+async fn stall_votes(node: &TestNode, stream: &Exchange) -> mpsc::Sender<()> {
     let ((stuck, is_stuck), (resume, resumed)) = (mpsc::channel(), mpsc::channel::<()>());
     node.mock.script(move |_| {
         let _ = (stuck.send(()), resumed.recv_timeout(Duration::from_secs(10)));
         Some(counted(0))
     });
-    streams[0].send(0, repeat_n(encoded(&Request::Vote(vote())), 300));
+    stream.send(0, repeat_n(encoded(&Request::Vote(vote())), 300));
     while is_stuck.try_recv().is_err() {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
+    resume
+}
+
+#[tokio::test]
+async fn nothing_is_shed_for_one_long_wait() {
+    let node = beating(Setup::default()).await;
+    let mut streams = streams(&node).await;
+    let resume = stall_votes(&node, &streams[0]).await;
     tokio::time::sleep(Duration::from_millis(160)).await;
+    streams[1].send(0, [encoded(&Request::Open(open(0).into()))]);
+    tokio::time::sleep(Duration::from_millis(160)).await;
+    drop(resume);
+    assert_eq!(streams[1].codes(1).await, [(0, "done")].into());
+}
+
+#[tokio::test]
+async fn opens_are_shed_for_the_votes_that_wait_on_another_front() {
+    let node = beating(Setup::default()).await;
+    let mut streams = streams(&node).await;
+    let resume = stall_votes(&node, &streams[0]).await;
+    // Each batch lets the other front see that the backlog still stands. These are malformed, and queue nothing.
+    for _ in 0..6 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        streams[1].send(0, [Default::default()]);
+        streams[1].codes(1).await;
+    }
     let open = || [encoded(&Request::Open(open(0).into()))];
     streams[1].send(0, open());
     let answer = tokio::time::timeout(Duration::from_secs(9), streams[1].codes(1)).await;
