@@ -16,8 +16,8 @@ use quorate_protocol::{
 };
 use std::sync::Arc;
 
-/// For each shard of the network, how long before its deadline a restart may interrupt an item.
-const EXPIRY_LEASE_PER_SHARD: Micros = 50_000;
+/// How long before its deadline a restart may interrupt an item.
+const EXPIRY_LEASE: Micros = 1_000_000;
 
 /// What is known of a network before anything is asked of it.
 #[derive(Clone)]
@@ -41,7 +41,7 @@ impl Network {
             origin_unix_us,
             is_whole: false,
             clock_error,
-            expiry_lease: EXPIRY_LEASE_PER_SHARD * u64::from(self.shards),
+            expiry_lease: EXPIRY_LEASE,
             max_life: translate::span(self.limits.max_life_ms),
         }
     }

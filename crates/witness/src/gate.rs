@@ -17,7 +17,7 @@ use quorate_protocol::ledger::{Ballot, Head};
 use crate::Error;
 use crate::context::Context;
 use crate::ledger::Stamp;
-use crate::message::Ask;
+use crate::message::{Ask, Offer};
 use crate::poll::Poll;
 pub(crate) use marking::Marking;
 
@@ -43,11 +43,20 @@ pub(crate) struct Gate {
 impl Gate {
     /// Opens a gate for everything that the local copy has accepted.
     pub fn new(cx: &Context, shard: ShardId) -> Result<Self, Error> {
+        Self::asking(cx, shard, Ask::Accept)
+    }
+
+    /// Opens the same gate for records that nothing waits for yet.
+    pub fn early(cx: &Context, shard: ShardId) -> Result<Self, Error> {
+        Self::asking(cx, shard, Ask::AcceptEarly)
+    }
+
+    fn asking(cx: &Context, shard: ShardId, ask: fn(Offer) -> Ask) -> Result<Self, Error> {
         let offer = cx.ledgers.offer(shard, cx.ledgers.get(shard).witnessed.head.length)?;
         let (stamp, news) = (offer.accepted, cx.announces_changes.then_some(offer.witnessed));
         // If all is witnessed already, the gate asks nobody, and so announces nothing.
         let news = news.filter(|it| *it < stamp);
-        let (ballot, poll) = (stamp.ballot, Poll::new(Ask::Accept(offer)));
+        let (ballot, poll) = (stamp.ballot, Poll::new(ask(offer)));
         Ok(Self { shard, stamp, ballot, poll, news, mark: None, opened_at: cx.now })
     }
 
@@ -79,6 +88,10 @@ impl Gate {
 
     pub fn is_slow(&self, cx: &Context) -> bool {
         self.poll.is_slow(cx)
+    }
+
+    pub fn is_early(&self) -> bool {
+        self.poll.is_early()
     }
 
     pub fn close(&mut self, cx: &mut Context) {

@@ -8,7 +8,7 @@ use super::gate::Gate;
 use super::old_history::Searcher;
 use super::service_clock::{Probe, ServiceClock};
 use crate::replicated::Replicated;
-use crate::state::{Command, PARTS_OF_RETENTION};
+use crate::state::{Command, LEASE_MS, LEASES_APART_MS, PARTS_OF_RETENTION};
 use crate::{Context, Effect, Output, Shortage};
 use quorate_consensus::Index;
 use quorate_protocol::fleet::RosterReceipt;
@@ -16,14 +16,9 @@ use quorate_protocol::fleet::since;
 use quorate_protocol::ledger::{Ballot, Head};
 use quorate_protocol::{Millis, Name, ShardId};
 
-/// Every node stores every mark, so both spans grow with the number of shards. The fleet then
-/// witnesses at most 20 marks a second for expiries, or one for each shard, and 1,000 for everything else.
-const LEASE_MS_PER_SHARD: u64 = 50;
+/// Every node stores every mark, so the time between two grows with the number of shards. The fleet then
+/// witnesses at most 1,000 a second.
 const MARK_GAP_MS_PER_SHARD: u64 = 1;
-/// A mark costs each node a sync, so a lease also grows with the fleet.
-const LEASE_MS_PER_NODE: u64 = 10;
-/// A restart ends the decisions that are due within the lease, and may do so only a second early.
-const LONGEST_LEASE_MS: u64 = 1000;
 /// How many moments at which shards record their outcomes lie within the longest wait for one.
 const MOMENTS_TO_RECORD: u64 = 6;
 /// The longest between two entries that make a shard with a retention older.
@@ -94,11 +89,10 @@ impl InternalCommands {
                 && !ledger.excuses_after(length)
         });
         commands.extend(excuse.cloned().map(Command::Excuse));
-        if self.mark_at(shard, gate) <= cx.clock() {
-            let lease_ms = (LEASE_MS_PER_SHARD * u64::from(cx.settings.charter.shards))
-                .max(LEASE_MS_PER_NODE * cx.roster.nodes().len() as u64)
-                .min(LONGEST_LEASE_MS);
-            commands.push(Command::Mark { lease_ms });
+        if let Some(until_ms) = wanted_lease_ms(cx, shard, gate) {
+            commands.push(Command::Lease { until_ms });
+        } else if self.mark_at(shard, gate) <= cx.clock() {
+            commands.push(Command::Mark { lease_ms: LEASE_MS });
         }
         commands.extend(self.wants_record(cx, shard, gate).then_some(Command::RecordOutcomes));
         let begins_hold = cx.is_restored && state.lacks_hold();
@@ -215,22 +209,24 @@ impl InternalCommands {
 
     /// When the monotonic clock alone next makes something due.
     pub fn next_deadline(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> u64 {
-        let expiry =
-            shard.state.next_deadline().and_then(|it| it.checked_sub(shard.time_reached(cx)));
+        let times =
+            [shard.state.next_deadline(), shard.state.next_lease_ms(gate.witnessed().length)];
+        let spans =
+            times.into_iter().flatten().filter_map(|it| it.checked_sub(shard.time_reached(cx)));
         let steps = [&self.lock_clock, &self.age_clock].map(|it| it.next_deadline(cx.clock()));
-        let due =
-            expiry.map(|span| cx.clock() + span).into_iter().chain(steps.into_iter().flatten());
+        let due = spans.map(|span| cx.clock() + span).chain(steps.into_iter().flatten());
         let due = due.chain([self.mark_at(shard, gate)]).chain(self.record_outcomes_at);
         let due = due.chain([self.searcher.next_deadline(shard)]);
         due.filter(|at| *at > cx.clock()).min().unwrap_or(u64::MAX)
     }
 
-    /// When the next mark is due, if one is wanted. One at a time is on its way to the witnesses, so a fleet that is
+    /// When the next mark is due, if one is wanted. One at a time is awaited from the witnesses, so a fleet that is
     /// slow gets few.
     fn mark_at(&self, shard: &Replicated, gate: &Gate) -> u64 {
         let (ledger, length) = (shard.state.ledger(), shard.state.ledger().head().length);
         let is_wanted = ledger.owes_mark() || gate.waits_for() > length;
-        if is_wanted && gate.witnessed().length >= length { self.next_mark_at } else { u64::MAX }
+        let is_free = || !shard.state.awaits_records_after(gate.witnessed().length);
+        if is_wanted && is_free() { self.next_mark_at } else { u64::MAX }
     }
 
     /// Whether a record of outcomes is due. One at a time is on its way, so a fleet that is out of reach is not owed
@@ -276,17 +272,30 @@ impl InternalCommands {
 }
 
 /// A record costs every node a few syncs. So all shards keep to the same moments by the time of day, and
-/// share those. The slack keeps a busy shard from falling just short of the moment that is due.
+/// share those with each other and with the leases. The slack keeps a busy shard from falling just short of the moment that is due.
 fn until_record_ms(cx: &Context<'_>, waited_ms: Millis) -> u64 {
     let apart_ms = cx.settings.record_outcomes_ms.div_ceil(MOMENTS_TO_RECORD);
+    let apart_ms =
+        if apart_ms < LEASES_APART_MS { apart_ms } else { apart_ms - apart_ms % LEASES_APART_MS };
     let left_ms = (cx.settings.record_outcomes_ms + apart_ms / 20).saturating_sub(waited_ms);
     left_ms.saturating_sub((cx.now.wall_ms + left_ms) % apart_ms)
 }
 
+/// The end of the lease that is due. It goes by a quorum's clocks, so one that is wrong costs the fleet no sync.
+fn wanted_lease_ms(cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> Option<Millis> {
+    let due_ms = shard.state.next_lease_ms(gate.witnessed().length)?;
+    let now_ms = shard.time_reached(cx);
+    (due_ms <= now_ms && !is_spent(cx, shard)).then(|| now_ms - now_ms % LEASES_APART_MS + LEASE_MS)
+}
+
+/// Whether the shard's disks take no more votes.
+fn is_spent(cx: &Context<'_>, shard: &Replicated) -> bool {
+    cx.is_short(shard.raft.membership(), |it| it.for_votes)
+}
+
 fn wants_expiry(cx: &Context<'_>, shard: &Replicated) -> bool {
     let late_ms = shard.state.next_deadline().and_then(|it| shard.time_reached(cx).checked_sub(it));
-    let is_spent = || cx.is_short(shard.raft.membership(), |it| it.for_votes);
-    late_ms.is_some_and(|late_ms| late_ms >= SPARING_EXPIRY_MS || !is_spent())
+    late_ms.is_some_and(|late_ms| late_ms >= SPARING_EXPIRY_MS || !is_spent(cx, shard))
 }
 
 /// Whether a checkpoint is due, and fits. One that does not fit waits until the retention has dropped what the earlier

@@ -313,7 +313,8 @@ fn won_by_a_stand_in(replicas: u32, pause_ms: u64) -> Option<(Script, Item, Vec<
 #[test]
 fn a_history_is_copied_from_a_node_that_has_led_its_shard_and_left_it() {
     for replicas in [3, 5] {
-        let mut scenes = (2000..6000).step_by(100).filter_map(|it| won_by_a_stand_in(replicas, it));
+        let mut scenes =
+            (2000..20_000).step_by(100).filter_map(|it| won_by_a_stand_in(replicas, it));
         let (mut script, oldest, founders, left) = scenes.next().expect("it never wins");
         let asked = founders[0];
         script.world.cuts.clear();

@@ -1,4 +1,3 @@
 //! Bugs that are still open. Where it can, a test first shows that all is well without the bug's trigger.
 
-mod fleet;
 mod timelines;

@@ -1,5 +1,6 @@
 //! One id never has two outcomes or two captured epochs, whatever becomes of its shard's disks.
 
+mod leases;
 mod orders;
 
 use crate::items::{DAY_MS, FIVE, Item};

@@ -56,9 +56,6 @@ const SEAL_BYTES_PER_ENTRY: u64 = 16;
 const LEAST_SPENT_BYTES: u64 = 64 << 10;
 /// A larger buffer is freed after its write, and so is any once the store is idle.
 const MAX_SPARE_BYTES: usize = 8 << 20;
-/// After this long without a write, an empty batch is added. Without the twin, recovery takes a bad last
-/// batch for a torn one and drops it, so the last batch should hold nothing that could be lost that way.
-const CAP_AFTER_MS: u64 = 300;
 
 pub struct Log {
     dir: Dir,
@@ -92,13 +89,14 @@ pub struct Log {
     /// The first batch after the leap.
     leapt_by: u64,
     is_capped: bool,
+    cap_after_ms: u64,
     /// The number of the last batch that the clock has seen, and since when.
     idle_since: (u64, u64),
 }
 
 impl Log {
     /// A new store begins with the segment `first`.
-    pub fn new(dir: Dir, tail: Option<Tail>, first: u64) -> Self {
+    pub fn new(dir: Dir, tail: Option<Tail>, first: u64, cap_after_ms: u64) -> Self {
         let (segment, offset, twin) = match &tail {
             Some(tail) => (tail.file.name.number(), tail.last_batch.end, tail.records.next()),
             None => {
@@ -134,6 +132,7 @@ impl Log {
             leap: None,
             leapt_by: 0,
             is_capped,
+            cap_after_ms,
             idle_since: (u64::MAX, 0),
         }
     }
@@ -142,7 +141,7 @@ impl Log {
         if self.idle_since.0 != self.staged() {
             self.idle_since = (self.staged(), now_ms);
         }
-        self.must_write |= !self.is_capped && now_ms >= self.idle_since.1 + CAP_AFTER_MS;
+        self.must_write |= !self.is_capped && now_ms >= self.idle_since.1 + self.cap_after_ms;
     }
 
     /// Has the staged batch written even if it stays empty.

@@ -111,7 +111,8 @@ impl Store {
         });
         let next_file = used.max().map_or(0, |last| last + 1) + options.opening % SKIPPED_FILES;
         let drawn = FIRST_OWN_SEGMENT + options.opening % FIRST_SEGMENTS;
-        let mut log = Log::new(dir.clone(), tail, if options.opening == 0 { 0 } else { drawn });
+        let first = if options.opening == 0 { 0 } else { drawn };
+        let mut log = Log::new(dir.clone(), tail, first, options.cap_after_ms);
         leap.map_or(Ok(()), |segment| log.leap_to(segment))?;
         let store = Self {
             log,

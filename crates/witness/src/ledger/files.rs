@@ -19,6 +19,9 @@ use crate::{Error, STORE_DIR};
 /// The store's group for detached orders. The others are numbered after their shards.
 pub const ORDERS: GroupId = GroupId::MAX;
 
+/// Longer than from one gathering of leases to the next, or an empty batch would double the syncs of each.
+const CAP_AFTER_MS: u64 = 1000;
+
 /// Opens a witness's store. Each shard's ledger is the group of that number, and the detached
 /// orders are a later group. It is [`Error::Damaged`] only if the end of its log is past repair.
 pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> Result<Store, Error> {
@@ -39,6 +42,7 @@ pub fn open_as(
         opening,
         is_cached: true,
         sheds_states: true,
+        cap_after_ms: CAP_AFTER_MS,
         ..Options::default()
     };
     Ok(Store::open(disk, STORE_DIR, options)?.0)

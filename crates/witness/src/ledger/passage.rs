@@ -15,8 +15,10 @@ use quorate_protocol::ledger::Record;
 use super::{Ledger, Ledgers, Stamp};
 use crate::Error;
 
-/// News waits at least this long for a write that takes it along, and at most about twice as long.
+/// The longest between two looks for news. News that two looks have found is saved.
 const SAVE_NEWS_MS: u64 = 3000;
+/// A look comes up to this much sooner if there is something to write anyway, as there is at each lease.
+const SHARE_A_WRITE_MS: u64 = 1000;
 
 /// How far the news of one ledger's passage has come.
 #[derive(Default)]
@@ -67,7 +69,10 @@ impl Ledgers {
 
     /// Writes the news that has waited since the last call that was due. All shards share one write.
     pub fn save_old_news(&mut self, now: u64) {
-        if now < self.saves_news_at || planted!("timelines-never-save-a-mark") {
+        let staged = self.store.staged();
+        let is_writing = std::mem::replace(&mut self.last_staged, staged) != staged;
+        let due_by = now + if is_writing { SHARE_A_WRITE_MS } else { 0 };
+        if due_by < self.saves_news_at || planted!("timelines-never-save-a-mark") {
             return;
         }
         self.saves_news_at = now + SAVE_NEWS_MS;

@@ -59,6 +59,8 @@ rules! {
     can_seal: since::SEALED_ROTATIONS,
     /// Old entries can move to a shelf.
     can_shelve: since::SHELF,
+    /// Expiries can be leased before they are due.
+    leases_ahead: since::LEASES_AHEAD,
 }
 
 // A running node has all of these in force. They are off only while it replays an older log.

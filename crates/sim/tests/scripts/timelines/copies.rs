@@ -23,6 +23,8 @@ enum Deed {
     RotationThatIsOnlyRead,
     /// It leaves only a mark, and the original runs on for some seconds.
     Withdrawal,
+    /// The same, but the copy is made when its lease has been witnessed already.
+    Expiry,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -68,6 +70,10 @@ impl Script {
                 assert_eq!(self.send(0, item.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
                 self.world.sleep(10_000);
             }
+            Deed::Expiry => {
+                self.world.sleep(10_000);
+                assert_eq!(self.outcome(0, item), Ok(Outcome::Expired));
+            }
         }
     }
 
@@ -88,7 +94,7 @@ impl Drill {
         scenario.tuning.always_seals = self.seals;
         let mut script = Script::seeded(scenario, self.seed);
         let all = script.others(&[]);
-        let item = script.open(0, 3_600_000);
+        let item = script.open(0, if self.deed == Deed::Expiry { 3100 } else { 3_600_000 });
         script.world.sleep(3000);
         let (disks, memories) = (script.back_up(&all), script.snapshots());
         let first_epoch = script.epoch.clone();
@@ -160,6 +166,12 @@ fn so_is_one_that_only_a_fallback_read_has_shown() {
 #[test]
 fn a_withdrawal_is_safe_from_the_copy_after_some_seconds() {
     each_drill(Deed::Withdrawal, false);
+}
+
+/// Y181.
+#[test]
+fn so_is_an_expiry_whose_lease_the_copy_has_too() {
+    each_drill(Deed::Expiry, false);
 }
 
 /// Both have one ballot, and their ledgers may be equally long.

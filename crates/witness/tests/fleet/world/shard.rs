@@ -308,6 +308,6 @@ impl World {
         let tail = shard.records().skip(shard.marked.length as usize).cloned().collect();
         let (ballot, marked) = (shard.ballot, shard.marked);
         let active = shard.has_had_seals.then(|| shard.active());
-        self.call(shard.leader.unwrap()).publish(id, ballot, marked, tail, active);
+        self.call(shard.leader.unwrap()).publish(id, ballot, marked, tail, active, true);
     }
 }

@@ -44,6 +44,9 @@ macro_rules! fields {
 
 // Never edit the list of a format that has been released.
 fields! {
+    AddedIn9 {
+        lease_passed_until_ms: u64,
+    }
     AddedIn8 {
         holds: state::reports::Holds,
         recording: state::abandoned::Recording,
@@ -154,6 +157,9 @@ impl Image {
         if format == TRIAL_LEVEL {
             append(&saved.format.trial_opens, to);
         }
+        if format >= 9 {
+            append(&AddedIn9::take(saved), to);
+        }
         if format >= 8 {
             append(&AddedIn8::take(saved), to);
         }
@@ -184,6 +190,9 @@ impl Image {
         };
         if format == TRIAL_LEVEL {
             saved.format.trial_opens = read(from)?;
+        }
+        if format >= 9 {
+            read::<AddedIn9>(from)?.put(&mut saved);
         }
         if format >= 8 {
             read::<AddedIn8>(from)?.put(&mut saved);

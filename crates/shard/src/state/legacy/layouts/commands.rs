@@ -92,4 +92,8 @@ enum Command {
     Activate {
         length: u64,
     },
+    /// Since version 9.
+    Lease {
+        until_ms: u64,
+    },
 }

@@ -1,0 +1,47 @@
+# Leases ahead, at moments that all shards share
+
+> Expiries made every node of 3,000 sync 13 times a second. Each shard now leases them before they are due, and one wave in 750 ms carries the leases of all shards. An expiry no longer waits at the gate.
+
+## The problem
+
+An expiry must leave a trace outside its shard before anyone hears of it, or a rollback could let the decision be approved. The trace is a mark, which every node syncs. A lease lets one mark cover a second of expiries, but it was taken only after an expiry.
+A shard at the peak has one in two seconds, so nearly each took a mark and a wave of its own ([Z80](../speed/bugs/z80-every-expiry-makes-every-node-sync.md)). [Slow turns](slow-turns.md) had merged some of them, and made each wait about 190 ms.
+
+**The limit.** A lease may reach only a second ahead ([E44](../consensus/bugs/e44-restarts-end-items-early.md)), so a fleet whose decisions keep expiring needs one sync a second. If no expiry is to wait, a lease must also be witnessed before the last one ends. With 250 ms for that, it needs 1.33.
+
+## The design
+
+- A leader logs a lease at a multiple of 750 ms, if a deadline lies within the next second. That follows from the replicated state and a quorum's clocks, so the leader keeps nothing for it, and one wrong clock moves nothing.
+- The state keeps one more number, the end of the lease before. An expiry within that one does not wait for the newer lease.
+- The witness is told that nothing waits for such a record, or for hashes of outcomes. It sends them to the collector, which gathers for 168 to 192 ms from the first. A record that is awaited closes such a gate, and goes as it always did.
+- Hashes of outcomes keep to the same moments, and a witness saves old news with a write that it makes anyway.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A lease of 1.25 s, once a second | It would save a quarter of the syncs, and weaken the promise of one second |
+| A lease of one second, once a second | Each expiry in the first fifth of a second would wait for its wave |
+| Moments by the leader's own clock, as in the tester's prototype | One wrong clock among 50 leaders would double the fleet's syncs |
+| Gather every tick, with no word from the shard | It needs no new message, but every withdrawal would wait 190 ms, also among 70 nodes |
+| Let the collector tell a lease by its own time of day | A quarter of the withdrawals would wait, and all would rest on one clock |
+| Sync on a majority alone | The others would get each tick by gossip, shard by shard, and sync more often. Not built |
+| Leases as short as before in small fleets | One shard with frequent expiries made 20 marks a second, and would have made 27. With one length for all it makes 1.33 |
+| Delete slow turns | A withdrawal cannot be leased, since nobody knows that it is coming. Slow turns still bound those at four syncs a second. To reach two, each would have to wait half a second |
+
+## What the attack and the tests found
+
+Another model attacked the design on paper, and found no broken promise. It found four costs, all mended. An expiry that begins to wait for a late lease must not send it again. A lease in flight must not count as a stall of the gate. Followers must not fetch a lease while it waits at the collector, which would be a sync of their own. And old news cost a third of a sync a second.
+
+**The first design did break a promise, and we both missed it.** The original of a copied fleet is safe from the copy ten seconds after an expiry, because the expiry leaves a mark. With a lease ahead, the mark comes first, so a copy from between the two has it too. I saw that only while rewriting the manual. Now a lease also follows every expiry. Release 0.10.0 had the same hole for the last expiries of a lease ([Y181](../consensus/bugs/y181-a-leased-expiry-leaves-no-trace.md)).
+
+**A dozing shard missed its moments.** It hears its followers' clocks twice a second, so its time was up to 500 ms behind, and an expiry waited 113 ms in the test. A shard now stays awake for the last three seconds before a deadline.
+
+**Gossip spreads a lease while it is being gathered.** Among 80 simulated nodes, of which 12 led, a witness synced 27 times for 16 moments. Dozing nodes gossip at multiples of 500 ms, which there met every second moment. That shrinks with the share of nodes that lead, and I left it.
+
+## The price
+
+- A restart now interrupts a decision in its last second on small and quiet shards too. The promise always allowed that, but their leases had been 50 to 400 ms or none. The history checker allowed 50 ms for each shard, and now allows the promised second at any size.
+- A lone expiry costs its shard two or three ticks, where it cost one, and a decision that ends in its last second costs one or two where it cost none. They share the fleet's syncs. At the peak each node handles about 40 small waves a second in place of 18, in 1.33 packets.
+- An approval within a lease waits for the first mark of its term. So if a shard takes a lease, changes its leader and loses the fleet's majority, all within a second, an approval in that second waits for the fleet. Busy shards always had that case. A term takes no lease until its first mark is witnessed.
+- Across regions, a fleet of over 64 nodes needs more than 250 ms for a gathered lease. Its expiries then wait for the rest, which by calculation is up to 190 ms longer than before for those just after a moment, and shorter for the others.
