@@ -12,4 +12,4 @@ That showed in 4 runs of 4. With 39 nodes and a zone that fell silent, the wait 
 
 **Cures.** None has been tried. A question must pass a dead zone in a time that does not grow with the zone, at every node and after each restart.
 
-**Test.** `a_list_passes_the_leading_zone_once_that_has_stopped` in [`fleet.rs`](../../../crates/sim/tests/scripts/open_bugs/fleet.rs). It is expected to fail.
+**Test.** `a_list_passes_the_leading_zone_once_that_has_stopped` was expected to fail, until the bug was mended.

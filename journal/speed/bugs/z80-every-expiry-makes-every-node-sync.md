@@ -1,6 +1,6 @@
 # Z80: nearly every expiry makes every node sync
 
-> Open. A lease of one second seldom covers a shard's next expiry. At the peak, nodes with no replica took 67 of 98 cores.
+> Fixed at level 9. A lease that was taken after an expiry seldom covered the shard's next one. At the peak, nodes with no replica took 67 of 98 cores.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
 
@@ -14,7 +14,7 @@
 
 **Cause.** The fix of E44 capped the lease at one second, where 3,000 nodes had had thirty. A shard at the peak has an expiry every two seconds. [An earlier calculation](../../fleet/shards-by-load.md) had put such marks at 60 cores, and they took 58. The tester first took the witnesses' cost for the price of rotations, which was wrong.
 
-**Cures.** The tester built two prototypes. Neither has met the tests or the simulator, and it would build the second first.
+**Cures.** The tester built two prototypes. Neither had met the tests or the simulator.
 
 | Build | Syncs a second | What it must preserve |
 |---|---|---|
@@ -23,4 +23,6 @@
 | Ticks go by the collector, every 192 ms | 7.7, 8.2, 6.1 | Expiries and withdrawals show up to 192 ms later |
 | Both, in one run | 6.0 | |
 
-**Test.** `a_witness_syncs_less_often_than_decisions_expire` in [`fleet.rs`](../../../crates/sim/tests/scripts/open_bugs/fleet.rs). It is expected to fail.
+**Fix.** [Leases ahead](../../fleet/leases-ahead.md), which are both prototypes and more: one gathered wave in 750 ms carries the leases of all shards. That file has the figures and the cost.
+
+**Test.** [`rollbacks/leases.rs`](../../../crates/sim/tests/scripts/rollbacks/leases.rs) counts a witness's syncs, and times the expiries. Its seeded rollbacks catch the planted bugs `lease-counts-before-it-is-witnessed` and `restart-forgets-the-lease`.

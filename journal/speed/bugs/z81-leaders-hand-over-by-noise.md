@@ -19,4 +19,4 @@
 
 A cure should compare lasting loads, and must still hand over a truly slow leader within about three seconds.
 
-**Test.** `no_leader_hands_over_where_all_machines_fare_alike` in [`fleet.rs`](../../../crates/sim/tests/scripts/open_bugs/fleet.rs). It is expected to fail. The shed opens have no test.
+**Test.** `no_leader_hands_over_where_all_machines_fare_alike` in [`noise.rs`](../../../crates/sim/tests/scripts/noise.rs). The shed opens have no test.
