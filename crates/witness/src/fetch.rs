@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use quorate_protocol::{NodeId, ShardId};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use crate::Error;
 use crate::context::Context;
@@ -19,6 +20,8 @@ const MAX_RETRY_DOUBLINGS: u32 = 7;
 /// A stamp of an abandoned timeline is never reached, and would hide every lower one. Whoever still
 /// needs a fetch that is given up asks for it again.
 const MAX_FAILURES: u32 = 10;
+/// Until so many tries have failed, a random witness is one of the neighbours. To ask another costs a new connection.
+const NEAR_FAILURES: u32 = 6;
 
 struct Fetch {
     wanted: Stamp,
@@ -123,7 +126,11 @@ fn choose_source(cx: &mut Context, shard: ShardId, fetch: &Fetch) -> NodeId {
     let (newest, oldest) = (cx.fleet.newest().version(), cx.ledgers.get(shard).rosters_up_to(0)[0]);
     let version = if cx.rng.random() { newest } else { oldest };
     let overlay = cx.fleet.overlay(version).unwrap_or_else(|| cx.fleet.newest_overlay().clone());
-    overlay.node_at(cx.rng.random_range(0..overlay.len()))
+    let branch = overlay.branches(overlay.everyone()).choose(&mut cx.rng).copied();
+    let neighbour = branch.and_then(|it| overlay.candidates(it).next());
+    let is_near = |it: &NodeId| fetch.failures < NEAR_FAILURES && !cx.peers.is_suspected(*it) && crate::relay::x(8);
+    let anyone = || overlay.node_at(cx.rng.random_range(0..overlay.len()));
+    neighbour.filter(is_near).unwrap_or_else(anyone)
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 //! [`waves`] go from one node to all, and [`questions`] from all to one. Both follow the
 //! [`overlay`], around the nodes that [`peers`] suspects.
 
+mod handed;
 pub(crate) mod overlay;
 pub(crate) mod peers;
 pub(crate) mod positions;
@@ -10,3 +11,7 @@ pub(crate) mod questions;
 mod storm;
 mod timers;
 pub(crate) mod waves;
+pub(crate) fn x(bit: u32) -> bool {
+    static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("X").map_or(!0, |it| it.parse().unwrap()));
+    *X & bit != 0
+}

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use quorate_crypto::{Hash, PublicKey, SecretKey};
+use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
 use quorate_protocol::fleet::{Charter, Node, Order, Roster, SignedOrder};
 use quorate_protocol::ledger::Record;
-use quorate_protocol::{Config, Epoch, Limits, Link, Member, Name, NodeId, Nonce};
+use quorate_protocol::{Config, Endorsement, Epoch, Limits, Link, Member, Name, NodeId, Nonce};
 
 pub fn key(seed: u64) -> PublicKey {
     SecretKey::from_seed(Hash::of(&seed.to_le_bytes()).0).public_key()
@@ -46,6 +46,13 @@ pub fn link(committee: Name, parent: Option<&Epoch>, member: u64) -> Record {
         None => Epoch::first(Hash::ZERO, committee, config(member)),
     };
     Record::Link(Arc::new(Link::genesis(Arc::new(epoch.unwrap()), Vec::new())))
+}
+
+/// The same link with as many signatures as a rotation of a usual committee has, which makes it about 2 KB.
+pub fn endorsed(link: Record) -> Record {
+    let Record::Link(link) = link else { return link };
+    let one = Endorsement { key: link.epoch().config().members[0].key, signature: Signature::ZERO };
+    Record::Link(Arc::new(Link::genesis(link.epoch().clone(), vec![one; 19])))
 }
 
 pub fn signed(order: Order) -> SignedOrder {

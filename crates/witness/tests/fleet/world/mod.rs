@@ -32,6 +32,8 @@ pub struct Host {
     life: u32,
     wakes_at: u64,
     pub paused_until: u64,
+    /// The bytes that it has sent and taken, and has yet to spend time on.
+    unpaid_bytes: u64,
     /// How far its clock is ahead when it takes inputs and polls.
     pub ahead_ms: u64,
     /// The nodes of each roster that it has known. This outlives its disk.
@@ -66,6 +68,10 @@ pub struct World {
     pub hosts: Vec<Host>,
     pub shards: Vec<Shard>,
     pub traffic: Traffic,
+    /// The messages and their bytes, by [kind](Message::kind). They are counted only while lines are limited.
+    pub sent: BTreeMap<&'static str, [u64; 2]>,
+    /// A host does nothing else while it sends or takes bytes at this rate.
+    pub bytes_per_ms: Option<u64>,
     /// The share of packets that are lost, and of those that are repeated much later.
     pub noise: f64,
     /// How long a host gathers inputs before it polls.
@@ -95,6 +101,8 @@ impl World {
             shards: (0..shards).map(|shard| Shard::new(founding.planned(shard))).collect(),
             founding,
             traffic: Traffic::default(),
+            sent: BTreeMap::new(),
+            bytes_per_ms: None,
             noise: 0.0,
             tick_ms: 0,
             sync_ms: |_| 2,
@@ -131,6 +139,7 @@ impl World {
             life: 0,
             wakes_at: 0,
             paused_until: 0,
+            unpaid_bytes: 0,
             ahead_ms: 0,
             recalled: Vec::new(),
             peers,
@@ -321,6 +330,7 @@ impl World {
         match input {
             Input::Wake => return Some(node),
             Input::Packet(from, packet) => {
+                host.unpaid_bytes += packet.len() as u64;
                 for message in postcard::from_bytes::<Vec<Message>>(&packet).unwrap() {
                     witness.handle_message(clock, from, message).unwrap();
                 }
@@ -372,11 +382,23 @@ impl World {
             let packet = postcard::to_stdvec(&messages).unwrap();
             self.traffic.messages += messages.len() as u64;
             self.traffic.packets += 1;
+            self.hosts[node as usize].unpaid_bytes += packet.len() as u64;
+            for message in messages.iter().filter(|_| self.bytes_per_ms.is_some()) {
+                let [count, bytes] = self.sent.entry(message.kind()).or_default();
+                *count += 1;
+                *bytes += postcard::to_stdvec(message).unwrap().len() as u64;
+            }
             self.traffic.bytes += packet.len() as u64;
             if self.is_up(to) {
                 self.hosts[node as usize].peers.insert(to);
             }
             self.transmit(node, to, packet);
+        }
+        let (host, rate) = (&mut self.hosts[node as usize], self.bytes_per_ms);
+        let bytes = std::mem::take(&mut host.unpaid_bytes);
+        if let Some(rate) = rate {
+            host.paused_until = host.paused_until.max(self.now) + bytes / rate;
+            host.unpaid_bytes = bytes % rate;
         }
     }
 
