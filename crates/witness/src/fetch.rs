@@ -126,11 +126,15 @@ fn choose_source(cx: &mut Context, shard: ShardId, fetch: &Fetch) -> NodeId {
     let (newest, oldest) = (cx.fleet.newest().version(), cx.ledgers.get(shard).rosters_up_to(0)[0]);
     let version = if cx.rng.random() { newest } else { oldest };
     let overlay = cx.fleet.overlay(version).unwrap_or_else(|| cx.fleet.newest_overlay().clone());
-    let branch = overlay.branches(overlay.everyone()).choose(&mut cx.rng).copied();
-    let neighbour = branch.and_then(|it| overlay.candidates(it).next());
-    let is_near = |it: &NodeId| fetch.failures < NEAR_FAILURES && !cx.peers.is_suspected(*it) && crate::relay::x(8);
-    let anyone = || overlay.node_at(cx.rng.random_range(0..overlay.len()));
-    neighbour.filter(is_near).unwrap_or_else(anyone)
+    if overlay.depth() > 1
+        && fetch.failures < NEAR_FAILURES
+        && let Some(&branch) = overlay.branches(overlay.everyone()).choose(&mut cx.rng)
+        && let Some(neighbour) = overlay.candidates(branch).next()
+        && !cx.peers.is_suspected(neighbour)
+    {
+        return neighbour;
+    }
+    overlay.node_at(cx.rng.random_range(0..overlay.len()))
 }
 
 #[cfg(test)]

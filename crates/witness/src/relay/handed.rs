@@ -9,7 +9,6 @@
 //! [fetches](crate::fetch) it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use quorate_protocol::ShardId;
 use quorate_protocol::ledger::{Head, Record};
@@ -22,16 +21,24 @@ use crate::message::{Ask, Offer};
 pub(super) struct Handed(BTreeMap<ShardId, (u64, Stamp)>);
 
 impl Handed {
-    /// Notes that `ask` is spread to that roster, and returns as much of it as is news there.
-    pub fn spread(&mut self, roster: u64, ask: &Arc<Ask>, ledgers: &Ledgers) -> Arc<Ask> {
-        let Ask::Accept(offer) = &**ask else { return ask.clone() };
-        let before = self.0.get(&offer.shard).filter(|it| it.0 == roster);
-        let before = before.map_or_else(Stamp::default, |it| it.1);
-        self.0.insert(offer.shard, (roster, before.max(offer.accepted)));
-        // Whoever lacks a link that is cut asks this node for it.
-        let known = before.min(ledgers.get(offer.shard).accepted);
-        let known = if known.ballot == offer.accepted.ballot { known.head.length } else { 0 };
-        without_links_up_to(known, offer).map_or_else(|| ask.clone(), |it| Ask::Accept(it).into())
+    /// Notes that this node relays `ask` to that roster.
+    pub fn note(&mut self, roster: u64, ask: &Ask) {
+        if let Ask::Accept(Offer { shard, accepted, .. }) = *ask {
+            self.0.insert(shard, (roster, accepted.max(self.highest(shard, roster))));
+        }
+    }
+
+    /// `ask` without the links that were handed down before, if it has any.
+    pub fn news(&self, roster: u64, ask: &Ask, ledgers: &Ledgers) -> Option<Ask> {
+        let Ask::Accept(offer) = ask else { return None };
+        // Whoever lacks a link that is left out will ask this node for it.
+        let known = self.highest(offer.shard, roster).min(ledgers.get(offer.shard).accepted);
+        let known = Some(known).filter(|it| it.ballot == offer.accepted.ballot)?;
+        without_links_up_to(known.head.length, offer).map(Ask::Accept)
+    }
+
+    fn highest(&self, shard: ShardId, roster: u64) -> Stamp {
+        self.0.get(&shard).filter(|it| it.0 == roster).map_or_else(Stamp::default, |it| it.1)
     }
 }
 

@@ -11,7 +11,3 @@ pub(crate) mod questions;
 mod storm;
 mod timers;
 pub(crate) mod waves;
-pub(crate) fn x(bit: u32) -> bool {
-    static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("X").map_or(!0, |it| it.parse().unwrap()));
-    *X & bit != 0
-}

@@ -1,68 +1,94 @@
 //! A storm must cost the same, however late the nodes are.
 
-use quorate_protocol::NodeId;
+use quorate_protocol::{NodeId, ShardId};
 use rand::Rng;
 
-use crate::world::{Traffic, World, fixtures};
+use crate::world::{Link, Traffic, World, fixtures};
 
-const NODES_PER_MACHINE: NodeId = 10;
+const NODES: NodeId = 200;
+const NODES_PER_MACHINE: usize = 5;
+const SHARDS: ShardId = 20;
+const STORM_MS: u64 = 1500;
+const MS_PER_ROTATION: u64 = 5;
 
-fn env(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
+fn rotate(world: &mut World, shard: ShardId) {
+    let committee = fixtures::name(&format!("c{}", world.shards[shard as usize].head().length));
+    world.append(shard, fixtures::endorsed(fixtures::link(committee, None, 0)));
 }
 
+/// Plays a storm in which `trouble` is called each millisecond. Returns the bytes sent, and the new connections.
+fn storm(bytes_per_ms: u64, trouble: fn(&mut World)) -> (u64, usize) {
+    let mut world = World::founded(1, NODES, SHARDS);
+    (0..SHARDS).for_each(|shard| _ = world.seal(shard));
+    world.tick_ms = 2;
+    world.run(5000);
+    (world.traffic, world.bytes_per_ms) = (Traffic::default(), Some(bytes_per_ms));
+    let links = |world: &World| world.hosts.iter().map(|it| it.peers.len()).sum::<usize>();
+    let before = links(&world);
+    for ms in 0..STORM_MS {
+        if ms.is_multiple_of(MS_PER_ROTATION) {
+            rotate(&mut world, (ms / MS_PER_ROTATION) as ShardId % SHARDS);
+        }
+        trouble(&mut world);
+        world.run(1);
+    }
+    world.expect_within(20_000, "the storm", World::has_converged);
+    println!("{:?}", world.sent);
+    (world.traffic.bytes, (links(&world) - before) / 2)
+}
+
+/// Stops each machine for about a third of the time, in spells of up to 600 ms.
+fn steal(world: &mut World) {
+    for machine in world.hosts.chunks_mut(NODES_PER_MACHINE) {
+        if world.rng.random_ratio(1, 1000) {
+            let until = world.now + world.rng.random_range(0..600);
+            machine.iter_mut().for_each(|it| it.paused_until = it.paused_until.max(until));
+        }
+    }
+}
+
+/// What the rest of a node does about slow shards: it elects other leaders, and reads from the witnesses.
+fn fret(world: &mut World) {
+    let shard = world.rng.random_range(0..SHARDS);
+    if world.rng.random_ratio(1, 50) {
+        let heir = world.founding.planned(shard)[world.rng.random_range(0..5)];
+        world.elect(shard, heir);
+    } else if world.rng.random_ratio(1, 20) {
+        let reader = world.rng.random_range(world.nodes());
+        world.start_refresh(reader, &[shard]);
+    }
+}
+
+/// Z83. Each stand-in, new leader and write-back used to send its links to a whole block again.
 #[test]
-#[ignore]
-fn explore() {
-    let (nodes, shards, rotations) = (env("NODES", 600) as u32, env("SHARDS", 50) as u32, env("ROT", 1000));
-    let cases = [(20_000, 0, 0), (20_000, 10, 100), (20_000, 10, 600), (20_000, 30, 300), (5_000, 0, 0), (5_000, 30, 600)];
-    std::thread::scope(|scope| for (rate, stolen, longest) in cases { scope.spawn(move || {
-        let mut world = World::founded(env("SEED", 1), nodes, shards);
-        for shard in 0..shards {
-            world.seal(shard);
-        }
-        world.tick_ms = 2;
+fn a_storm_sends_each_link_about_once_to_each_node_however_late_the_nodes_are() {
+    let (quick, _) = storm(1_000_000, |_| {});
+    let slow_lines = storm(3000, |_| {});
+    let stolen_time = storm(20_000, steal);
+    let all = storm(3000, |world| {
+        steal(world);
+        fret(world);
+    });
+    println!("{quick} bytes became {slow_lines:?}, {stolen_time:?} and {all:?}");
+    for (bytes, connections) in [slow_lines, stolen_time, all] {
+        assert!(4 * bytes <= 5 * quick && connections <= NODES as usize);
+    }
+}
+
+/// In a small fleet a try ends before a silent relay is suspected, so the next must still bring its stand-in the link.
+#[test]
+fn a_stand_in_for_a_silent_relay_is_handed_the_link() {
+    for nodes in [15, 40] {
+        let mut world = World::founded(1, nodes, 1);
+        world.rotate_and_wait(0);
         world.run(5000);
-        (world.traffic, world.bytes_per_ms) = (Traffic::default(), Some(rate));
-        let links = |world: &World| world.hosts.iter().map(|it| it.peers.len()).sum::<usize>();
-        let (before, began) = (links(&world), world.now);
-        let mut ms = 0;
-        let mut marks = vec![std::collections::VecDeque::<(u64, u64)>::new(); shards as usize];
-        let mut waits = Vec::new();
-        while ms < 2000 || !world.shards.iter().all(|it| it.is_at_rest()) {
-            for nth in (ms * rotations / 2000..(ms + 1) * rotations / 2000).filter(|_| ms < 2000) {
-                let link = fixtures::link(fixtures::name(&format!("c{nth}")), None, nth);
-                world.append(nth as u32 % shards, fixtures::endorsed(link));
-                world.seal(nth as u32 % shards);
-            }
-            for first in (0..nodes).step_by(NODES_PER_MACHINE as usize).filter(|_| stolen > 0) {
-                if world.rng.random_ratio(stolen, 50 * longest) {
-                    let until = world.now + world.rng.random_range(0..u64::from(longest));
-                    for host in world.hosts.iter_mut().skip(first as usize).take(NODES_PER_MACHINE as usize) {
-                        host.paused_until = host.paused_until.max(until);
-                    }
-                }
-            }
-            world.run(1);
-            for (it, queue) in world.shards.iter().zip(&mut marks) {
-                // Only activations: the length just before the next seal is past a seal.
-                let length = it.active().length - u64::from(it.active() != it.head());
-                if length > it.shown.length && queue.back().is_none_or(|it| it.0 < length) {
-                    queue.push_back((length, ms));
-                }
-                while queue.front().is_some_and(|f| f.0 <= it.shown.length) {
-                    waits.push(ms - queue.pop_front().unwrap().1);
-                }
-            }
-            ms += 1;
-            assert!(ms < 100_000);
-        }
-        let tail = world.now - began - 2000;
-        let conv = world.expect_within(60_000, "the rest", World::has_converged);
-        let n = u64::from(nodes);
-        waits.sort_unstable();
-        let (w50, w99) = (waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
-        let kinds = world.sent.iter().filter(|(_, it)| it[1] / n > 3000).map(|(kind, [count, bytes])| format!("{kind} {}/{}K", count / n, bytes / n / 1000));
-        println!("R {rate:7} {stolen:2}% {longest:4}: tail {tail:5} conv {conv:5} mark {w50:4} {w99:5} {:5} KB pk {:4} syncs {:3} links {:5} | {}", world.traffic.bytes / n / 1000, world.traffic.packets / n, world.traffic.syncs / n, links(&world) - before, Vec::from_iter(kinds).join(", "));
-    });});
+        let leader = world.shards[0].leader.unwrap();
+        let silent = move |it: NodeId| (it + nodes - leader) % nodes > nodes / 2;
+        world.set_links(move |a, b| if silent(a) || silent(b) { Link::Cut } else { Link::Open });
+        world.bytes_per_ms = Some(1_000_000);
+        rotate(&mut world, 0);
+        world.expect_within(600, "the rotation", |it| it.shards[0].is_at_rest());
+        let [fetches, _] = world.sent.get("fetch").copied().unwrap_or_default();
+        assert!(fetches <= u64::from(nodes) / 10, "{:?}", world.sent);
+    }
 }
