@@ -8,7 +8,6 @@
 //! is safe since every later request has its barrier behind that entry, and any later leader activates all sealed
 //! rotations.
 
-use super::gate::Gate;
 use crate::state::{Clocks, Draft, ShardState};
 use crate::{Context, Output, Pending};
 use quorate_planted::planted;
@@ -65,12 +64,12 @@ impl Activations {
         self.is_due && self.debt_until <= now + RARE_DEBT_MS
     }
 
-    /// Completes an entry whose requests have been prepared. While the fleet is out of reach, no seal begins.
-    pub fn add_to(&mut self, draft: &mut Draft, cx: &Context<'_>, state: &ShardState, gate: &Gate) {
+    /// Completes an entry whose requests have been prepared.
+    pub fn add_to(&mut self, draft: &mut Draft, cx: &Context<'_>, state: &ShardState) {
         let now = cx.clock();
         self.count_bystanders(now, draft.opens());
         let is_busy = self.credit_until > now + BUSY_CREDIT_MS || cx.settings.always_seals;
-        if is_busy && state.can_seal() && !gate.is_stalled(now) {
+        if is_busy && state.can_seal() {
             draft.allow_seals();
         }
         if self.is_due {

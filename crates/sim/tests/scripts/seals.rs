@@ -83,6 +83,25 @@ fn the_bystanders_of_a_busy_shard_wait_for_no_sync_and_an_idle_one_seals_nothing
     assert!(sealed > 2 * SLOW_SYNC_MS && sealed < unsealed + SLOW_SYNC_MS / 10);
 }
 
+/// Z83. Half a second without news from the gate used to end all sealing, just when a storm needs it.
+#[test]
+fn a_rotation_behind_a_slow_gate_is_sealed_too() {
+    let (mut script, shard) = sealing(9, 1);
+    let ((key, member), leader) = (quorate_sim::operator(1), shard[0]);
+    let other = script.first_epoch(leader, "other".parse().unwrap(), Config::new(vec![member], 1));
+    let (_, consent) = script.prepare_rotation(leader);
+    let all = script.others(&[]);
+    slow_witnesses(&mut script, &all, 5 * SLOW_SYNC_MS);
+    script.world.submit(leader, 0, Request::Found(Link::found(other, [key]).into()));
+    script.world.sleep(4 * SLOW_SYNC_MS);
+    script.world.submit(leader, CONSENT, consent);
+    script.world.sleep(SLOW_SYNC_MS);
+    let began = script.world.now();
+    assert_eq!(script.read(leader).0, 1);
+    assert!(script.world.now() < began + SLOW_SYNC_MS / 10);
+    assert_eq!(script.world.metrics(leader).unwrap().seals, 1);
+}
+
 /// The followers' witnesses are slow, so the fleet has the link long before the shard may activate it.
 #[test]
 fn a_fallback_read_does_not_show_a_seal() {
