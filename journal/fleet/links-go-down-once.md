@@ -1,0 +1,84 @@
+# Links go down once
+
+> A storm on 3,000 nodes sent each link five times to each node, because every answer to lateness sent its links again. A relay now leaves out the links that it has spread before, and an origin hands its wave straight to the collector.
+
+## The problem
+
+In `storm.toml`, 1,000 committees rotate within two seconds. On 100 machines that held writes for 16 to 22 s, and [three guesses](slow-turns.md#two-wrong-guesses) at the cause were wrong. Nodes now count their messages and their calls by kind, and one run with those counters settled it.
+
+| Kind | GB | Messages for each node | Calls in the fleet |
+|---|---:|---:|---:|
+| Waves that store records | **38.3** | 799 | 310 |
+| Fetched pieces | 0.9 | 17 | 163, for the fetches |
+| Reports | 0.4 | 2,611 | 0 |
+| Marks and announcements | 0.4 | 1,096 | 185 |
+| Waves of fallback reads | 0.05 | 375 | 55 |
+| The witnesses' pings | 0.005 | 349 | 800 |
+| The router's probes, and other routing | 0.03 | 756 | **111,323** |
+
+A link of that workload has a little over 2 KB, so one copy for each node is about 7 GB. The rest was repetition, and it was in the waves themselves.
+**Two of the suspects were wrong.** Fetches were 2% of the bytes. The relay made about 1% of the new connections, which came from the router's probes of silent shards.
+
+The machines were 80% busy and lost 12% to their hosts, and commits took 4 s. Only 371 seals were timed, for 1,000 rotations.
+
+## The avalanche
+
+Five things each sent all of a gate's links down a whole subtree again. Each is set off by lateness, and makes more.
+
+| What | After how long | To how many of 3,000 |
+|---|---|---:|
+| A node on the way up stood in for the collector, with every wave that it had passed up | 100 ms of silence | All |
+| A relay replaced a branch's node | 400 ms | Up to 375 |
+| The origin tried again | 3.3 s | All whose block was incomplete |
+| A new leader published what the old one had | An election | All |
+| A fallback read wrote back what was not yet witnessed | 900 ms of a mute shard | All |
+
+The collector sends each link 26 times, so it is the first node to be late. In memory, slow lines alone start the avalanche, with no noise at all.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Longer timeouts in a storm | Not built. A dead collector would cost seconds, and elections and reads would still repeat links |
+| Every repetition goes without links, and nodes fetch | Not built. A relay that is really dead would make its block fetch, level by level |
+| Remember what each peer was sent | Not built. A stand-in's tree uses other links |
+| A relay holds its wave until it has the records | Not built. One stuck disk would then hide a block |
+| **A relay leaves out the links that it has spread before** | Chosen (`relay/handed.rs`). It needs no new message, and it treats all five causes alike. A mistaken stand-in costs one node's branches, and not a subtree |
+| **A wave that the collector has acknowledged stays with it until it is suspected** | Chosen |
+| **The origin hands its wave to the collector itself** | Chosen. It deletes the hops on the way up. A mark had to pass up to nine single nodes and come back through them, and any one could stall it |
+| **A fetch that fails asks neighbours before strangers** | Chosen. Without it the first change made several times the connections, since a child may ask a parent that is still fetching |
+| Fetches wait for late waves, and early offers are kept | Designed and attacked, but not built. Pieces are now 2 to 12% of the bytes, and it needed three new rules |
+
+Another model attacked the design on paper, and found no wrong acknowledgement but three stalls. So a stand-in is always handed the whole offer, the root of a later try leaves nothing out, and a relay leaves out only what its own copy holds.
+
+## What each gains
+
+These are 520 witnesses in memory with 50 shards, for one seed. Each of 300 rotations in two seconds has a link of 2 KB and a seal. A host does nothing else while it moves bytes, and machines of ten nodes are stopped at random.
+The commit "Try four cures of a storm's avalanche" has the switches and the program. A cell has the KB that a node sends, the p99 of a bystander's wait for the mark in ms, and the time in ms from the last rotation until all have passed.
+
+| Lines, and stolen time | Before | Links once, and near fetches | And acknowledged waves stay | And straight to the collector |
+|---|---|---|---|---|
+| 20 MB/s, none | 861; 65; 145 | 861; 65; 145 | 861; 65; 145 | 857; **45**; 130 |
+| 20 MB/s, 10% in spells of up to 600 ms | 1,063; 543; 1,038 | 922; 289; 580 | 931; 632; 1,328 | 936; 583; 766 |
+| 20 MB/s, 30% in spells of up to 300 ms | 1,214; 713; 1,789 | **885**; 1,003; 2,552 | 840; 780; 2,072 | 853; **499**; **1,003** |
+| 5 MB/s, none | 1,069; 556; 757 | **856**; 433; 628 | 817; 460; 678 | 809; 434; **321** |
+| 5 MB/s, 30% in spells of up to 600 ms | 1,088; 1,847; 3,740 | 908; 1,776; 4,648 | 863; 1,707; 3,855 | 863; 1,406; 2,736 |
+
+So the first change saves the bytes, and the last saves the waits. The waits of single seeds are noisy. The second change saves a fifth to a third of the small messages where it matters, and its effect on waits is within that noise.
+With half of the time stolen in spells of up to 1.5 s and 500 rotations, a node sent 2,513 KB before and 1,434 after the first change, against 1,281 in a quiet fleet.
+
+**The first direct design had each origin stand in for a late collector.** On slow lines a node then got 550 packets in place of 165. Later waves now go to the next of four collectors, which gave 192.
+
+The test `lateness.rs` adds elections and fallback reads, on 200 nodes. Its worst case sent 2.44 times the bytes of a quiet storm before, and sends 1.08 times now.
+
+## Seals behind a slow gate
+
+A leader began no seal once its gate had been silent for half a second. In a large storm that was most of the time, so the rotating committees' opens waited for both synced waves. The rule protected nothing, since a seal is bounded by its ten seconds whenever it begins. It is deleted.
+
+## Costs
+
+- The collector has a connection to each leader, where it had only its 26 neighbours, and it sends each leader its reports. That is 50 more connections for 50 shards, and 600 for 600. A leader's first wave after a quiet minute pays for a call.
+- A collector that dies just after it has acknowledged a wave is replaced for that wave after 400 ms, and not after 100.
+- A node that missed a wave, and whose relay did not, fetches the link when the wave is repeated. That is one more round trip.
+- While the fleet is out of reach, a routine rotation that passes now leaves its committee under the old epoch for up to ten seconds. That used to hold only for rotations from the first half second.
+- During an upgrade, a new node that an old one hands a climbing wave becomes its collector. Waves are then gathered less well.
