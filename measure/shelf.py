@@ -24,6 +24,7 @@ from local_cluster import LocalCluster
 
 NODES = 5
 LANES = ("disk-log", "disk-background", "disk-screen", "disk-lookup", "shelf")
+STAGES = ("verify", "step", "queued", "commit", "disk-log")
 
 
 class Fleet(LocalCluster):
@@ -51,6 +52,16 @@ class Fleet(LocalCluster):
 
     def busy_seconds(self, lane: str) -> float:
         return round(self.total(f'quorate_wait_seconds_sum{{stage="{lane}"}}'), 1)
+
+    def late_percent(self) -> dict[str, float]:
+        """For each stage of a write, the share of its waits that took over 20 ms."""
+        pages = (urllib.request.urlopen(f"http://{it}/metrics").read() for it in self.addresses)
+        buckets = r'wait_seconds_bucket\{le="(0\.02|\+Inf)",stage="([\w-]+)"[^}]*\} (\d+)'
+        counts: Counter[tuple[str, str]] = Counter()
+        for bound, stage, count in re.findall(buckets, b"".join(pages).decode()):
+            counts[stage, bound] += int(count)
+        shares = {it: counts[it, "0.02"] / counts[it, "+Inf"] for it in STAGES}
+        return {stage: round(100 * (1 - share), 2) for stage, share in shares.items()}
 
     def disk_mb(self, way: str) -> int:
         counts = (Path(f"/proc/{pid}/io").read_text() for pid in self.pids)
@@ -137,6 +148,7 @@ def measure(fleet: Fleet, args: argparse.Namespace, stores: str | None) -> dict[
     output = fleet.run("bench", args.workload.resolve(), "--cluster", fleet.file, *load)
     report = json.loads(output.splitlines()[-1])
     cpu_under_load = fleet.cpu_seconds() - cpu_before
+    late_percent = fleet.late_percent()
     time.sleep(args.settle)
     # That includes the packs which were still to be made when the load ended.
     cpu_seconds = fleet.cpu_seconds() - cpu_before
@@ -151,6 +163,8 @@ def measure(fleet: Fleet, args: argparse.Namespace, stores: str | None) -> dict[
         "of_which_under_load": round(cpu_under_load, 1),
         "by_thread": profile and profile.finish(),
         "p99_ms": {kind: round(ms) for kind, ms in report["p99_ms"].items() if ms},
+        "late_percent": late_percent,
+        "elections": report["elections"],
         "busy_seconds": {lane: fleet.busy_seconds(lane) for lane in LANES},
         "disk_mb": {way: fleet.disk_mb(way) for way in ("read", "write")},
         "node_mb": {kind: round(size / 1e6, 1) for kind, size in sorted(sizes.items())},
