@@ -1,0 +1,58 @@
+//! How often nodes wake, send and sync for their work. That is most of what a large fleet costs.
+
+#[path = "scripts/script.rs"]
+mod script;
+
+use quorate_protocol::NodeId;
+use quorate_sim::{Scenario, Work};
+use script::Script;
+
+/// Fifty nodes around one shard, whose syncs take up to so long. Gives its replicas too, the leader first.
+fn fleet(sync_ms: u64) -> (Script, Vec<NodeId>) {
+    let mut script = Script::new(Scenario { latency_ms: 2, sync_ms, ..Scenario::calm(50, 5, 1) });
+    script.world.keep_frames_in_order();
+    let replicas = script.replicas(0);
+    (script, replicas)
+}
+
+/// The work of these nodes together, since it was last taken.
+fn take_work(script: &mut Script, nodes: &[NodeId]) -> Work {
+    nodes.iter().fold(Work::default(), |sum, node| {
+        let Work { steps, frames, syncs } = std::mem::take(&mut script.world.machine(*node).work);
+        Work { steps: sum.steps + steps, frames: sum.frames + frames, syncs: sum.syncs + syncs }
+    })
+}
+
+/// The work of a leader, and of its four followers, for the 250 batches that a light load takes in four seconds.
+fn light_load(sync_ms: u64) -> [Work; 2] {
+    let (mut script, replicas) = fleet(sync_ms);
+    let opens = Vec::from_iter((0..3000).map(|_| script.decision(replicas[0]).0));
+    for (nth, open) in (0..).zip(opens) {
+        script.world.submit_after(nth / 2 * 4, replicas[0], nth, open);
+    }
+    let mut run_for = |ms| {
+        let until = script.world.now() + ms;
+        while script.world.now() < until {
+            script.world.advance(until).into_iter().for_each(|(_, answer)| _ = answer.unwrap());
+        }
+        assert_eq!(script.world.core(replicas[0]).unwrap().period_us(), Some(16_000));
+        [&replicas[..1], &replicas[1..]].map(|nodes| take_work(&mut script, nodes))
+    };
+    run_for(1900);
+    run_for(4000)
+}
+
+#[test]
+fn a_follower_syncs_once_for_a_batch_although_the_slowest_of_them_often_misses_the_next_beat() {
+    let [leader, followers] = light_load(14);
+    println!("{leader:?}, and {followers:?}");
+    assert!(100 * followers.syncs <= 102 * 4 * leader.syncs);
+}
+
+#[test]
+fn a_leader_sends_no_heartbeats_beside_its_batches() {
+    let [leader, followers] = light_load(1);
+    println!("{leader:?}, and {followers:?}");
+    // Two questions for clocks and four appends. It also gossips, greets, and answers nine lookouts.
+    assert!(leader.frames <= 6 * leader.syncs + 4 * 20);
+}
