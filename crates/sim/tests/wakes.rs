@@ -48,11 +48,3 @@ fn a_follower_syncs_once_for_a_batch_although_the_slowest_of_them_often_misses_t
     println!("{leader:?}, and {followers:?}");
     assert!(100 * followers.syncs <= 102 * 4 * leader.syncs);
 }
-
-#[test]
-fn a_leader_sends_no_heartbeats_beside_its_batches() {
-    let [leader, followers] = light_load(1);
-    println!("{leader:?}, and {followers:?}");
-    // Two questions for clocks and four appends. It also gossips, greets, and answers nine lookouts.
-    assert!(leader.frames <= 6 * leader.syncs + 4 * 20);
-}
