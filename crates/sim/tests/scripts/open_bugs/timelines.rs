@@ -58,8 +58,8 @@ struct Undone {
     abandoned: Vec<(NodeId, SimImage)>,
 }
 
-fn undo_a_write_off() -> Undone {
-    let mut script = Script::new(Scenario::calm(7, 3, 1));
+fn undo_a_write_off(seed: u64) -> Undone {
+    let mut script = Script::seeded(Scenario::calm(7, 3, 1), seed);
     let replicas = script.replicas(0);
     let (others, before) = (script.others(&replicas), script.back_up(&script.others(&[])));
     script.cut_power(&replicas);
@@ -78,8 +78,8 @@ fn undo_a_write_off() -> Undone {
 }
 
 /// After a power cut, one node starts on its abandoned disk. Another starts with it, before all the rest.
-fn replicas_that_stop(is_beside_an_empty_disk: bool) -> usize {
-    let Undone { mut script, replicas, abandoned } = undo_a_write_off();
+fn replicas_that_stop(seed: u64, is_beside_an_empty_disk: bool) -> usize {
+    let Undone { mut script, replicas, abandoned } = undo_a_write_off(seed);
     let neighbour = abandoned[3].0;
     if is_beside_an_empty_disk {
         script.world.machine(neighbour).disk.wipe();
@@ -96,14 +96,17 @@ fn replicas_that_stop(is_beside_an_empty_disk: bool) -> usize {
 #[test]
 #[should_panic(expected = "open bug Y102: ")]
 fn an_abandoned_write_off_does_not_enter_the_fleet_through_an_empty_disk() {
-    assert_eq!(replicas_that_stop(false), 0);
-    let count = replicas_that_stop(true);
-    assert!(count == 0, "open bug Y102: {count} live replicas have stopped");
+    assert_eq!(replicas_that_stop(1, false), 0);
+    // It takes a round of gossip between those two.
+    for seed in 1..=8 {
+        let count = replicas_that_stop(seed, true);
+        assert!(count == 0, "open bug Y102: {count} live replicas have stopped");
+    }
 }
 
 /// Whether a node stops for the other timeline, or the status shows it.
 fn abandoned_disks_are_noticed(count: usize) -> bool {
-    let Undone { mut script, replicas, abandoned } = undo_a_write_off();
+    let Undone { mut script, replicas, abandoned } = undo_a_write_off(1);
     let disks = &abandoned[4 - count..];
     script.restore(disks);
     script.start(&script.others(&[]));
