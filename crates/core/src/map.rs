@@ -51,12 +51,24 @@ pub(crate) struct AllowedPeers {
     /// Only the first is known to be synced. A node that is shut out stays so, while a power cut may bring back any of
     /// these needs.
     needs: VecDeque<(u64, (u64, BTreeSet<NodeId>))>,
+    /// The roster that witnesses each shard, and its placement, as they were last noted.
+    shards: BTreeMap<ShardId, (u64, Placement)>,
 }
 
 impl AllowedPeers {
     /// Whether a sync of the witness may let a node go.
     pub fn awaits_sync(&self) -> bool {
         self.needs.len() > 1
+    }
+
+    /// Says whether the shard's ledger calls for an update. That reads every ledger, and few records matter to it.
+    pub fn note(&mut self, host: &Host, shard: ShardId) -> bool {
+        let found = (host.witness.witnessed(shard).witnesses(), host.witness.placement(shard));
+        let is_news = self.shards.get(&shard) != Some(&found);
+        if is_news {
+            self.shards.insert(shard, found);
+        }
+        is_news
     }
 
     /// Tells the caller who may connect, if that has changed.

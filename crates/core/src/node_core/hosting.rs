@@ -33,6 +33,7 @@ impl Core {
     }
 
     pub(super) fn close(&mut self, shard: ShardId) -> Result<(), Stop> {
+        self.map_changed = true;
         self.shards.remove(&shard).map_or(Ok(()), |closed| closed.close(&mut self.host))
     }
 
@@ -53,6 +54,7 @@ impl Core {
         shard: ShardId,
         placement: &Placement,
     ) -> Result<(), Stop> {
+        self.map_changed |= self.allowed_peers.note(&self.host, shard);
         // Only the abandoned timeline may have had a rebuild.
         let is_in_the_way = |it: &Shard| {
             let lineage = it.group().lineage;
@@ -76,8 +78,10 @@ impl Core {
                 self.repairs.reopen(group);
             }
         }
-        self.shards.entry(shard).and_modify(|local| local.handle_placement(placement));
-        self.map_changed = true;
+        if let Some(local) = self.shards.get_mut(&shard) {
+            local.handle_placement(placement);
+            self.map_changed = true;
+        }
         Ok(())
     }
 
@@ -87,6 +91,7 @@ impl Core {
             return Err(Stop::WrittenOff);
         }
         self.host.fleet.standing = Standing::of(self.host.witness.orders());
+        self.map_changed = true;
         standing::update(&mut self.host);
         self.shards.values_mut().for_each(|shard| shard.handle_write_offs(&self.host.context()));
         for shard in 0..self.host.settings.charter.shards {
