@@ -86,6 +86,11 @@ impl Store {
         }
     }
 
+    /// Changes how far apart the scrubber's passes start, from the next one on.
+    pub fn set_scrub_interval(&mut self, every_ms: u64) {
+        self.options.scrub.every_ms = every_ms;
+    }
+
     /// Changes how fast the scrubber reads.
     pub fn set_scrub_rate(&mut self, bytes_per_s: u64) {
         self.options.scrub.bytes_per_s = bytes_per_s;
