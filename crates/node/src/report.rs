@@ -2,7 +2,7 @@
 
 use crate::certificate::Validity;
 use crate::readiness::Sample;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[derive(Default, Clone)]
 pub struct Report {
@@ -21,5 +21,6 @@ pub struct Report {
     /// The time of day.
     pub backed_up_s: u64,
     pub steps: u64,
+    pub last_step: Option<Instant>,
     pub busy_seconds: f64,
 }

@@ -6,6 +6,7 @@ mod script;
 use quorate_protocol::NodeId;
 use quorate_sim::{Scenario, Work};
 use script::Script;
+use std::collections::BTreeSet;
 
 /// Fifty nodes around one shard, whose syncs take up to so long. Gives its replicas too, the leader first.
 fn fleet(sync_ms: u64) -> (Script, Vec<NodeId>) {
@@ -47,4 +48,39 @@ fn a_follower_syncs_once_for_a_batch_although_the_slowest_of_them_often_misses_t
     let [leader, followers] = light_load(14);
     println!("{leader:?}, and {followers:?}");
     assert!(100 * followers.syncs <= 102 * 4 * leader.syncs);
+}
+
+#[test]
+fn a_witness_dozes_through_rotations_and_wakes_three_times_for_a_wave() {
+    let (mut script, replicas) = fleet(20);
+    let witnesses = script.others(&replicas);
+    let mut steps_in_ten_seconds = |rotations| {
+        take_work(&mut script, &witnesses);
+        let began = script.world.now();
+        for nth in 1..=rotations {
+            let (_, consent) = script.prepare_rotation(replicas[0]);
+            script.world.submit(replicas[0], nth, consent);
+            while script.world.now() < began + 10_000 * nth / rotations {
+                script.world.sleep(5);
+                assert!(witnesses.iter().all(|it| script.world.core(*it).unwrap().is_dozing()));
+            }
+            script.epoch = script.view(replicas[0]).epoch;
+        }
+        script.world.sleep((began + 10_000).saturating_sub(script.world.now()));
+        take_work(&mut script, &witnesses).steps as f64 / witnesses.len() as f64
+    };
+    let [idle, busy] = [0, 20].map(&mut steps_in_ten_seconds);
+    println!("{idle} steps, and {busy} with 40 waves");
+    assert!(idle < 45.0 && busy - idle < 3.0 * 40.0);
+}
+
+#[test]
+fn the_witnesses_of_a_large_fleet_read_their_stores_back_less_often_and_not_together() {
+    let passes = |nodes| {
+        let mut script = Script::new(Scenario::calm(nodes, 5, 1));
+        script.world.sleep(65_000);
+        let store = |id| script.world.core(id).unwrap().witness().store();
+        BTreeSet::from_iter((0..nodes).map(|id| store(id).health().scrub_passes))
+    };
+    assert_eq!([passes(5), passes(192)], [[3].into(), [1, 2].into()]);
 }

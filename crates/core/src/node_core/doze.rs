@@ -25,10 +25,11 @@ pub(super) struct LateLeader {
 }
 
 impl Core {
-    /// Whether nothing here waits for a tick.
+    /// Whether nothing here waits for a tick. A write of the witness does not, and a large fleet has several a second.
     pub fn is_dozing(&self) -> bool {
         self.shards.values().all(|shard| shard.raft().is_dozing())
-            && self.router.len() + self.jobs_out == 0
+            && self.router.len() == 0
+            && self.jobs_out == self.witness_jobs_out
             && self.fleet.is_idle()
             && !self.host.condition.handing_over
             && self.host.witness_is_sure()

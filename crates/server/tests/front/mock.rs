@@ -30,7 +30,7 @@ pub struct Mock {
     seen: watch::Sender<Vec<Request>>,
     /// Of each request that it has seen.
     pub scopes: Mutex<Vec<Prefixes>>,
-    pub steps: Mutex<Option<u64>>,
+    pub last_step: Mutex<Option<std::time::Instant>>,
 }
 
 pub fn counted(served_by: NodeId) -> Response {
@@ -85,8 +85,8 @@ impl Backend for Mock {
         }
     }
 
-    fn steps(&self) -> Option<u64> {
-        *self.steps.lock().unwrap()
+    fn last_step(&self) -> Option<std::time::Instant> {
+        *self.last_step.lock().unwrap()
     }
 
     fn is_ready(&self) -> bool {
@@ -165,7 +165,7 @@ impl TestNode {
             held: Mutex::default(),
             seen: watch::Sender::default(),
             scopes: Mutex::default(),
-            steps: Mutex::default(),
+            last_step: Mutex::default(),
         });
         let (verifier, pressure, waits) = Default::default();
         let options =

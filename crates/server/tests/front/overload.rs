@@ -151,14 +151,14 @@ async fn a_backend_that_stands_still_loses_even_the_clients_that_only_wait() {
     let mut waiting = node.exchange().await.unwrap();
     waiting.send(0, [encoded(&wait())]);
     node.mock.until_seen(1).await;
-    *node.mock.steps.lock().unwrap() = Some(7);
+    *node.mock.last_step.lock().unwrap() = Some(std::time::Instant::now());
     assert_eq!(waiting.responses.message().await.unwrap_err().code(), Code::Unavailable);
 
     node.mock.always(counted(0).answer);
     let mut stream = node.exchange().await.unwrap();
     stream.send(0, [encoded(&wait())]);
     assert_eq!(stream.codes(1).await, [(0, "not_admitted")].into());
-    *node.mock.steps.lock().unwrap() = None;
+    *node.mock.last_step.lock().unwrap() = None;
     while {
         stream.send(0, [encoded(&read())]);
         stream.codes(1).await != [(0, "done")].into()
