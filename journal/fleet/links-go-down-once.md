@@ -75,6 +75,19 @@ The test `lateness.rs` adds elections and fallback reads, on 200 nodes. Its wors
 
 A leader began no seal once its gate had been silent for half a second. In a large storm that was most of the time, so the rotating committees' opens waited for both synced waves. The rule protected nothing, since a seal is bounded by its ten seconds whenever it begins. It is deleted.
 
+## Turns that grow
+
+On those machines a wake with a sync costs a witness about a millisecond, so forty turns cost about as much as the links themselves. The collector now times its synced waves, and makes its turns two or four times as long while a wave takes that many usual turns.
+A turn grows to at most a millisecond for each twelve nodes, so a fleet of under 1,152 is unchanged. Fixed long turns had [cost every rotation 130 ms](seals.md#simulated), also on quiet machines.
+
+These are 200 seals in two seconds, in memory. A cell has a node's packets and syncs, and the ms from the last rotation until all have passed.
+
+| Nodes, shards, and the delay of a step | Usual turns | Turns that grow |
+|---|---|---|
+| 1,152, 20, 2 ms | 189; 50; 119 | The same |
+| 1,152, 20, 16 ms | 147; 43; 622 | 133; 35; 686 |
+| 2,400, 50, 24 ms | 185; 46; 549 | 148; 30; 533 |
+
 ## Costs
 
 - The collector has a connection to each leader, where it had only its 26 neighbours, and it sends each leader its reports. That is 50 more connections for 50 shards, and 600 for 600. A leader's first wave after a quiet minute pays for a call.

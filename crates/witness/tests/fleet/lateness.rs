@@ -92,3 +92,20 @@ fn a_stand_in_for_a_silent_relay_is_handed_the_link() {
         assert!(fetches <= u64::from(nodes) / 10, "{:?}", world.sent);
     }
 }
+
+/// Each shard has one gate at a time, but many shards would still fill every turn.
+#[test]
+fn a_large_fleet_whose_waves_are_slow_takes_fewer_turns() {
+    let mut world = World::founded(1, 1152, SHARDS);
+    (0..SHARDS).for_each(|shard| _ = world.seal(shard));
+    world.run(5000);
+    (world.tick_ms, world.traffic) = (16, Traffic::default());
+    for nth in 0..200 {
+        world.seal(nth % SHARDS);
+        world.run(10);
+    }
+    world.expect_within(1000, "the storm", |it| it.shards.iter().all(|it| it.is_at_rest()));
+    // With the usual turns it is 43.
+    let syncs = world.traffic.syncs / 1152;
+    assert!(syncs <= 38, "{syncs} syncs");
+}
