@@ -36,6 +36,10 @@ So a lock loses up to a slice in each step. I kept the second form, since it gai
 | Log a long step as several commands | A new wait discards only its first step, so it would count time from before its approval |
 | Raise the cap | That changes a rule of applying, and so needs a level. It gains a lock about twenty seconds at most, or 2% |
 
+**A third way ended most of it.** The test's lock of 20 s took between 25.2 and 26.3 s as other work changed the schedules, against its bound of 26. A lock's step now ends early if one more slice, as slow as the last, would take it past its cap.
+That changes no rule of applying, and the lock takes 21.5 s. It costs up to one more entry in each step, and only while slices take over 750 ms. The same rule for the retention's clock, whose steps have no cap, made a retention of 20 s take 43 s, so it is for locks alone.
+A lock of 10 s is as before, since one slow slice is already longer than its step.
+
 ## Two things that are easy to miss
 
 - A slice can now last for seconds, and one barrier at its start says nothing of the rest. So the barrier is set again every half second.

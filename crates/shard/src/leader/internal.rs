@@ -129,7 +129,7 @@ impl InternalCommands {
         commands.extend(self.step_of_age(cx, shard, gate));
         let longest_ms = shard.state.next_step_ms().filter(|_| !cx.fails_readers);
         let lengths_ms = longest_ms.map(|longest_ms| MIN_LOCK_STEP_MS..=longest_ms);
-        let probe = Probe { ledger: shard.group.shard, takes_round: true };
+        let probe = Probe { ledger: shard.group.shard, takes_round: true, is_capped: true };
         let served_ms = self.lock_clock.advance(cx, shard, gate, probe, lengths_ms);
         commands.extend(served_ms.map(|span_ms| Command::Served { span_ms }));
         commands.extend((shard.state.level() < cx.level).then_some(Command::Tick));
@@ -254,7 +254,7 @@ impl InternalCommands {
         if self.lived.is_none() {
             let longest_ms = MAX_AGE_STEP_MS.min(life_ms / PARTS_OF_RETENTION);
             let lengths_ms = Some(MIN_AGE_STEP_MS.min(longest_ms)..=longest_ms);
-            let probe = Probe { ledger: fleet_shard(cx), takes_round: false };
+            let probe = Probe { ledger: fleet_shard(cx), takes_round: false, is_capped: false };
             let lived_ms = self.age_clock.advance(cx, shard, gate, probe, lengths_ms);
             self.lived = lived_ms.map(|it| (it, cx.clock()));
         }

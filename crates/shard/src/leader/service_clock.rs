@@ -21,6 +21,7 @@ use super::gate::Gate;
 use crate::Context;
 use crate::clocks::Span;
 use crate::replicated::{Barrier, Replicated};
+use crate::state::time_lock::LATE_BY_MS;
 use quorate_planted::planted;
 use quorate_protocol::{Millis, ShardId};
 use std::ops::RangeInclusive;
@@ -52,6 +53,8 @@ pub(super) struct Probe {
     pub ledger: ShardId,
     /// Whether a quorum must answer a round too, which costs a frame to each follower.
     pub takes_round: bool,
+    /// Whether a step counts for at most [`LATE_BY_MS`] more than its longest length.
+    pub is_capped: bool,
 }
 
 struct Step {
@@ -213,7 +216,11 @@ impl ServiceClock {
         } else {
             let length_ms = step.slice.served_ms(cx, shard);
             let served_ms = step.served_ms + length_ms as i64;
-            if is_due && served_ms >= 0 {
+            // The next slice may be as slow as this one, and could not be cut short.
+            let would_overrun = probe.is_capped
+                && slice_ms > SLICE_MS + LATE_BY_MS
+                && cx.clock() + slice_ms > step.began_at + longest_ms + LATE_BY_MS;
+            if (is_due || would_overrun) && served_ms >= 0 {
                 self.gave_step_at = Some(cx.clock());
                 return Some(served_ms as Millis);
             }

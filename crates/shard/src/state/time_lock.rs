@@ -16,7 +16,7 @@ const STEPS: u64 = 16;
 const SHORTEST_STEP_MS: Millis = 20;
 const LONGEST_STEP_MS: Millis = 60_000;
 /// A leader that reports this much more than a step was paused or cut off, and took no vetoes.
-const LATE_BY_MS: Millis = 250;
+pub(crate) const LATE_BY_MS: Millis = 250;
 
 #[derive(Clone, Copy)]
 pub(super) struct Timer {
