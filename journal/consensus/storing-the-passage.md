@@ -17,7 +17,7 @@ The cause was that a witness stored the news that a record is witnessed only wit
 | Announce at once, and answer without waiting | A second wave that nobody waits for | The window shrinks to one wave, and stays |
 | Count the disks that hold the record | Nothing | With two of five replaced, one disk may be all that is left of a majority |
 | Never let one unsure witness cut another's record | Nothing | A true orphan that meets a power cut would need an operator, within the bounds |
-| The same, but each sweep by a sure majority records what it has orphaned | A new record, a new field in every tally, and a rule for fences, which have no log to record in | Weighed on paper only. It would cost a rotation nothing. It still needs an operator when a lost disk returns with an orphan, and it misses a resumed copy that sweeps. **Try this if the second wave matters** |
+| The same, but each sweep by a sure majority records what it has orphaned | A new record, a new field in every tally, and a rule for fences, which have no log to record in | Weighed on paper only. It would cost a rotation nothing. It still needs an operator when a lost disk returns with an orphan, and it misses a resumed copy that sweeps. [A later look](two-rounds-are-needed.md) found that no such rule can be exact |
 | **Announce before anything is revealed** | A second wave | Chosen. It is exact, has no new format, and was already done for the birth of a generation |
 
 ## What was built

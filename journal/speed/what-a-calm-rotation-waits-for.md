@@ -55,7 +55,7 @@ None of these was built.
 |---|---|
 | Seal only while witnessing is slow | It would save the activation's commit on a healthy fleet. But the first rotation after the witnesses slow down would hold up its committee's opens, and that is what seals are for |
 | Seal only if the committee is busy, and not its shard | At the peak, even the median committee has about three opens a second, and pages of notices mix committees |
-| Activate after the first wave | That is safe, and hides the commit behind the second wave. But bystanders would wait for that wave's sync |
+| Activate after the first wave | That is safe, and hides the commit behind the second wave. But bystanders would wait for that wave's sync. [It was built later](the-mark-in-the-second-wave.md), for calm rotations alone |
 | Hurry every activation | Among rivals, each node would make up to 300 more commits a second, beside 125 beats |
 
 ## What is left

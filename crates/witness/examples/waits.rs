@@ -1,12 +1,13 @@
 //! Times rotations at the gate, on a fleet held in memory whose syncs vary as real ones did.
 //!
-//! `cargo run --release -p quorate-witness --example waits -- NODES [STALLED_PERCENT [DEAD_PERCENT]]`
+//! `cargo run --release -p quorate-witness --example waits -- NODES [STALLED_PERCENT [DEAD_PERCENT [DISK_US]]]`
 //!
 //! Each rate is played without seals and with them. A bystander waits from the activation until the epoch is shown.
 //!
 //! Times are simulated. A hop takes 1 ms, and CPU and bytes are free. Nodes share machines in thirties.
 //! Each machine stands still for `STALLED_PERCENT` of the time, 1 to 19 ms at once, and `DEAD_PERCENT`
-//! of the nodes are silently dead.
+//! of the nodes are silently dead. With `DISK_US`, a machine's nodes queue for its one disk, which takes that many
+//! microseconds over each sync, and each write takes 1 to 3 ms more.
 
 #[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/fleet/world/mod.rs"]
@@ -24,8 +25,9 @@ const MEASURED_SYNCS: [(u32, u64); 5] = [(582, 5), (822, 10), (942, 20), (994, 5
 
 fn main() {
     let mut numbers = std::env::args().skip(1).map(|text| text.parse().expect("a number"));
-    let nodes: u32 = numbers.next().expect("usage: waits NODES [STALLED_PERCENT [DEAD_PERCENT]]");
-    let [stalled, dead] = [(); 2].map(|()| numbers.next().unwrap_or(0));
+    let nodes: u32 =
+        numbers.next().expect("usage: waits NODES [STALLED_PERCENT [DEAD_PERCENT [DISK_US]]]");
+    let [stalled, dead, disk_us] = [(); 3].map(|()| numbers.next().unwrap_or(0));
     let mut world = World::founded(1, nodes, SHARDS);
     (0..SHARDS).for_each(|shard| _ = world.rotate(shard));
     for host in &mut world.hosts {
@@ -33,7 +35,8 @@ fn main() {
     }
     // A node expects slow round trips for a while after it starts.
     world.run(20_000);
-    world.sync_ms = measured_sync_ms;
+    world.sync_ms = if disk_us == 0 { measured_sync_ms } else { |rng| rng.random_range(1..4) };
+    world.shared_disks = (NODES_PER_MACHINE as u32, disk_us.into());
     let leads = |node| world.shards.iter().any(|shard| shard.leader == Some(node));
     let gone = world.nodes().filter(|&node| !leads(node)).take((nodes * dead / 100) as usize);
     world.isolate(Vec::from_iter(gone));

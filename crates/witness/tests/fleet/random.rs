@@ -32,6 +32,14 @@ fn fleets_that_seal_rotations_stay_safe_and_recover() {
     for_each_seed("0..120", |seed| Run::new(seed).play(Run::step_with_seals));
 }
 
+/// The waves of so large a fleet leave some nodes in reserve.
+#[test]
+fn fleets_of_three_levels_stay_safe_and_recover() {
+    for_each_seed("0..7", |seed| {
+        Run::among(65 + 5 * (seed % 7) as u32, seed).play(Run::step_with_seals)
+    });
+}
+
 fn for_each_seed(usual: &str, play: fn(u64)) {
     let seeds = std::env::var("WITNESS_SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("WITNESS_SEEDS is FIRST..END");
@@ -52,7 +60,10 @@ struct Run {
 
 impl Run {
     fn new(seed: u64) -> Self {
-        let nodes = [5, 5, 6, 7, 9, 15, 20][seed as usize % 7];
+        Self::among([5, 5, 6, 7, 9, 15, 20][seed as usize % 7], seed)
+    }
+
+    fn among(nodes: u32, seed: u64) -> Self {
         let mut world = World::new(seed, nodes, 1 + (seed % 3) as u32);
         world.always_storms = seed % 4 == 3;
         if seed % 5 == 4 {

@@ -77,6 +77,10 @@ pub struct World {
     /// How long a host gathers inputs before it polls.
     pub tick_ms: u64,
     pub sync_ms: fn(&mut SmallRng) -> u64,
+    /// A disk that so many nodes in a row share takes their syncs one by one, each for so many microseconds.
+    pub shared_disks: (u32, u64),
+    /// When each of those is next free.
+    disks_free_us: BTreeMap<u32, u64>,
     /// For the witnesses that start from now on.
     pub always_storms: bool,
     /// For those too.
@@ -106,6 +110,8 @@ impl World {
             noise: 0.0,
             tick_ms: 0,
             sync_ms: |_| 2,
+            shared_disks: (1, 0),
+            disks_free_us: BTreeMap::new(),
             always_storms: false,
             level: LEVEL,
             events: Vec::new(),
@@ -365,7 +371,10 @@ impl World {
                 Some(Effect::Send { to, message }) => packets.entry(to).or_default().push(message),
                 Some(Effect::Disk(job)) => {
                     self.traffic.syncs += 1;
-                    let done = self.now + (self.sync_ms)(&mut self.rng);
+                    let (sharers, each_us) = self.shared_disks;
+                    let free_us = self.disks_free_us.entry(node / sharers).or_default();
+                    *free_us = (1000 * self.now).max(*free_us) + each_us;
+                    let done = *free_us / 1000 + (self.sync_ms)(&mut self.rng);
                     self.schedule(done, node, Input::Disk(life, job))
                 }
                 Some(Effect::Event(event)) => self.handle_event(node, event),

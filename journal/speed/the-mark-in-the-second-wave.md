@@ -1,0 +1,58 @@
+# The mark in the second wave
+
+> A calm sealed rotation takes two waves in place of three. That saves 4.6 of 25 ms on 60 simulated nodes, and a wake on every node. Its committee's opens now wait for a synced wave, as they did in 0.9.0.
+
+## The problem
+
+[A sealed rotation](what-a-calm-rotation-waits-for.md) had its link stored, then its passage, and only then was it activated and its mark sent (K81). On 3,000 nodes at the peak, its median was 188 ms where a write took 46. The marks were 401,167 of the plain witnesses' messages in that run, beside 320,339 announcements.
+[Two rounds are needed](../consensus/two-rounds-are-needed.md), but the third only spares the committee's opens and reads a sync.
+
+## The change
+
+- **The leader activates a seal after its first wave,** if that took at most 150 ms and there is no storm. It still waits for most of its replicas' witnesses. Answers then wait at the gate as for a link that was never sealed, so there is no new argument.
+- **The announcement carries the mark,** from level 9. A witness answers once it would have answered both. That also serves rotations that were never sealed, whose mark was a wave of its own beside the second.
+- **The announcement waits a millisecond for the activation.** The host logs that in the same step, so it seldom waits at all. If the host is later, the mark goes by itself.
+
+The witness decides all this, since it knows the gate's time and the storm. The shard did not change: it activates what it is told is stored, and reveals what it is told is active.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Always activate after the first wave | The opens of a storm would again wait for a synced turn, and on slow disks for a slow sync. Seals were built for those |
+| Seal only after a slow gate | It would also save five nodes the activation's commit, about 2 ms. But the first rotation after the disks slow down would hold up its committee for two slow waves |
+| **Let each rotation's own first wave decide** | Chosen |
+| Send the mark beside the announcement, as a wave of its own | It needs no level. But its answers leave before the sync and the others after, so every relay wakes twice as often |
+| Log a deciding vote at once, and not on the beat | It would save up to a beat. The I/O threads and the loop both sleep until the beat, and neither knows which vote decides, so a dozen votes of each rotation would each cost the replicas a sync. Not built |
+
+## The gain by itself
+
+These are the mean waits of the last vote in `pace.rs`, in simulated ms. The rows of level 7 and of before are from the earlier entry, which had 40 rotations where this has 16.
+
+| | Five nodes, a beat of 8 ms | 60 nodes, 16 ms |
+|---|---:|---:|
+| Level 7, with one wave. 0.9.0 waited a beat more, of 4 ms on five nodes | 10.6 | 16.9 |
+| Before | 16.8 | 25.2 |
+| Now | 15.1 | 20.6 |
+| Now, with no seal | 12.9 | 20.9 |
+
+On five nodes the activation's commit takes longer than the second wave, so less is gained.
+
+**Real processes gave no figure.** The shared machine had a load of over 100, and in nine runs at a tenth of the peak the generator was 4 to 18 s late.
+
+## The cost
+
+Another model attacked the design on paper, and found no wrong answer. It found this cost, which stays.
+
+**The committee's opens and reads wait for the second wave's syncs.** If the disks hang just after a quick first wave, they wait for as long as that lasts. Before, they went on under the old epoch for up to ten seconds, and only a cut of the network could hold them in the last wave. Other committees, and votes on older decisions, do not wait either way.
+
+The 150 ms lie above a calm gate of 3,000 noisy nodes, which took about 85, and above a round trip between most regions.
+
+## Checks
+
+| Planted bug | Caught by |
+|---|---|
+| `early-seal-is-shown-unannounced` | A schedule in which the mark overtakes the announcement, and the seeds of `timelines::copies` with seals, which had none before |
+| `announcement-drops-its-mark` | A schedule, and the witnesses' seeds |
+
+`a_calm_rotation_takes_two_waves_with_a_seal_or_without` pins the count of messages.
