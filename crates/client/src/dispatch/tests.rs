@@ -170,6 +170,29 @@ async fn a_small_request_leaves_a_silent_node_however_often_it_has_moved() {
     }
 }
 
+/// More are submitted than the window takes, so that it is full of those that stay.
+#[tokio::test]
+async fn writes_leave_a_silent_node_only_once_a_scout_has_been_answered_elsewhere() {
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let open = backlog::tests::open(u64::MAX, Instant::now()).request.clone();
+    let mut dispatcher = with_moved_job(&mute, open.clone());
+    dispatcher.link(1).vigil.note_heard();
+    for _ in 0..5000 {
+        let life = Duration::from_secs(60);
+        dispatcher.attempt(Job::new(open.clone(), Some(0), Sink::Nobody, dispatcher.now, life));
+    }
+    wait_out_patience(&mut dispatcher);
+    assert_eq!(dispatcher.pausing.len(), 1);
+
+    dispatcher.fill_windows();
+    let out = |it: &mut Dispatcher, node| it.link(node).take_if(|_| true);
+    let scouts = Vec::from_iter([1, 2].into_iter().flat_map(|node| out(&mut dispatcher, node)));
+    assert_eq!(scouts.len(), 1, "the first that left has made room for one");
+    dispatcher.backlog.settle(&scouts[0], None);
+    dispatcher.tick();
+    assert!(!dispatcher.link(0).has_jobs());
+}
+
 #[tokio::test]
 async fn a_client_that_hears_nobody_sends_no_more_copies_until_a_node_answers_its_greeting() {
     let mute = TcpListener::bind("127.0.0.1:0").unwrap();

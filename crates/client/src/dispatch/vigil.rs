@@ -23,8 +23,10 @@ pub(super) enum Condition {
     Silent,
     /// Silent for so long that a new stream has a better chance.
     Gone,
-    /// Alive, but perhaps cut off from its peers.
-    Fruitless,
+    /// Alive, but perhaps cut off from its peers. Its shards should answer within `limit` ticks.
+    Fruitless {
+        limit: u32,
+    },
     Idle,
 }
 
@@ -159,15 +161,15 @@ impl Vigil {
         let limit = self.to_node.limit(patience);
         if self.silent > limit {
             // Jobs that stall wherever they go may be large. They get ever longer.
-            let doublings = stalls().map_or(1, |it| it.saturating_sub(1).min(MOST_DOUBLINGS));
+            let doublings = stalls().unwrap_or(0).saturating_sub(1).clamp(1, MOST_DOUBLINGS);
             if self.silent > limit.saturating_mul(BENEFIT_OF_DOUBT << doublings) {
                 return Condition::Gone;
             }
             return Condition::Silent;
         }
-        if self.fruitless > self.to_shard.limit(patience).max(limit) {
-            self.fruitless = 0;
-            Condition::Fruitless
+        let limit = self.to_shard.limit(patience).max(limit);
+        if self.fruitless > limit {
+            Condition::Fruitless { limit }
         } else if self.idle > IDLE_TICKS {
             Condition::Idle
         } else {
