@@ -21,6 +21,8 @@ use std::sync::Arc;
 const LONG_POLL_MS: u32 = 500;
 /// The client has retried for a while before it answers "unknown", so there is no hurry.
 const RETRY_PAUSE: std::ops::Range<Micros> = 10 * MILLISECOND..100 * MILLISECOND;
+/// An open that the client has given up is sent again only in the first such part of its life.
+const RETRIED_PART_OF_LIFE: u64 = 5;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Task {
@@ -342,11 +344,7 @@ impl Lane<'_> {
             *self.measures.failures.entry(code).or_default() += 1;
         }
         match (task, failure) {
-            // Unless it is told to shed, the client says `not_admitted` only of an overload that lasts.
-            (Task::Submit(slot), Failure::Unknown(why))
-                if (why == Unknown::SHED || self.plan.shed && why.asks_to_back_off())
-                    && self.items[slot].subject() == Subject::Decision =>
-            {
+            (Task::Submit(slot), Failure::Unknown(why)) if self.drops(slot, &why) => {
                 if !self.plan.shed {
                     self.end_wait(tag);
                 }
@@ -369,6 +367,16 @@ impl Lane<'_> {
             }
             (_, Failure::Refused(refusal)) => Some(refusal),
         }
+    }
+
+    /// Whether an open that has found no room is not sent again. Unless it is told to shed, the client says
+    /// `not_admitted` only of an overload that lasts.
+    fn drops(&self, slot: Slot, why: &Unknown) -> bool {
+        let item = &self.items[slot];
+        let life = self.life(item.pace);
+        let is_old = self.now + life >= item.deadline + life / RETRIED_PART_OF_LIFE;
+        item.subject() == Subject::Decision
+            && (self.plan.shed && why.asks_to_back_off() || *why == Unknown::SHED && is_old)
     }
 
     fn handle_done(&mut self, flight: Flight, done: &Answer) {
