@@ -71,6 +71,20 @@ With half of the time stolen in spells of up to 1.5 s and 500 rotations, a node 
 
 The test `lateness.rs` adds elections and fallback reads, on 200 nodes. Its worst case sent 2.44 times the bytes of a quiet storm before, and sends 1.08 times now.
 
+**On real processes** the storm ran on 150 nodes in eight shards, on twelve cores of a machine that other work had loaded four to ten times over. Waves and pieces came to 6.4 KB for each node and executed rotation before, and to 3.2 KB after. The second build also has other changes of this release, so its waits say nothing of this one.
+
+## What a link costs a witness
+
+A witness checks no signature. It decodes the link, which hashes its epoch, encodes it once for the ledger's hash and once for the disk, and hashes each key for its index.
+In a profile of 40 real witnesses in a storm, all that with the copies was about a tenth of the time, or roughly 10 µs for a link. The rest was wakes, system calls and the steps around small messages. So we left it alone.
+
+By calculation, a link of that workload has 0.9 KB of signatures, which nothing can shorten, and 0.2 KB of hashes and terms. To send only what an epoch changes, with seats in place of the approvers' keys, would save under half of its bytes. Each witness would then read the parent link from its disk. That is not built.
+
+## A dead zone
+
+The loss of a zone seemed to hold the gate for 4.4 s, which is a wave's second try. That figure was interpolated in a histogram with no bucket between 1 and 5 s, and the run's longest rotation took 1.9 s.
+Among 3,000 witnesses in memory, the rotations after a fifth fell silent took at most 726 ms, against 84. Each leader's tree pays one timeout. After the zone's return they took at most 158. So nothing was changed for it.
+
 ## Seals behind a slow gate
 
 A leader began no seal once its gate had been silent for half a second. In a large storm that was most of the time, so the rotating committees' opens waited for both synced waves. The rule protected nothing, since a seal is bounded by its ten seconds whenever it begins. It is deleted.
