@@ -221,6 +221,13 @@ def attestation_is_valid(attestation: Json, nonce: str, trust: Trust) -> bool:
     )
 
 
+def page_is_valid(page: Json, query: Json, trust: Trust) -> bool:
+    return "signature" in page and any(
+        _is_receipt(page["signature"]["receipt"], wire.page_message(page, query, fleet), trust)
+        for fleet in (trust.network, *trust.restores)
+    )
+
+
 def listing_is_valid(listing: Json, trust: Trust) -> bool:
     return _is_receipt(listing["receipt"], wire.listing_message(listing, trust.network), trust)
 

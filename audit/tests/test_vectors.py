@@ -14,6 +14,7 @@ VECTORS, RULES, FOUNDINGS, PAYMENTS = (
     for name in ("reports.json", "rules.json", "foundings.json", "payments.json")
 )
 ENVELOPES = json.loads((Path(__file__).parents[2] / "vectors" / "envelopes.json").read_text())
+PAGES = json.loads((Path(__file__).parents[2] / "vectors" / "pages.json").read_text())
 SIGNED = json.loads((Path(__file__).parents[2] / "vectors" / "signed-reads.json").read_text())
 
 
@@ -23,6 +24,15 @@ def test_an_attestation_gets_its_verdict(case: Json) -> None:
     trust, attestation = Trust(SIGNED["trust"]["network"], present, 1), case["attestation"]
     assert wire.attestation_message(attestation).hex() == case["message"]
     assert proofs.attestation_is_valid(attestation, SIGNED["nonce"], trust) == case["valid"]
+
+
+@pytest.mark.parametrize("case", PAGES["pages"], ids=lambda case: case["what"])
+def test_a_page_of_the_feed_gets_its_verdict(case: Json) -> None:
+    present = [key for key in PAGES["trust"]["nodes"] if key not in PAGES["retired"]]
+    trust, query = Trust(PAGES["trust"]["network"], present, 1), PAGES["query"]
+    if case["valid"]:
+        assert wire.page_message(case["page"], query, trust.network).hex() == case["message"]
+    assert proofs.page_is_valid(case["page"], query, trust) == case["valid"]
 
 
 def test_listings_have_their_messages() -> None:

@@ -169,14 +169,30 @@ def test_from_now_does_not_begin_while_a_shard_is_away(proxy, name):
         proxy.client.feed(pinned="any", prefix=name, from_now=True).close()
 
 
-def test_a_feed_stops_at_a_gap(proxy, committee, alice, carol):
-    pay(committee, b"after the gap", alice, carol)
-    proxy.alter = lambda path, page: page | {"gap": "retention"} if "/outcomes" in path else page
-    with (
-        proxy.client.feed(pinned="any", committee=committee.name) as feed,
-        pytest.raises(CursorExpired),
-    ):
+def test_a_feed_stops_at_a_gap(client, committee, alice, carol):
+    with client.feed(pinned="any", committee=committee.name, from_now=True) as feed:
+        start = next(feed)
+    paid = pay(committee, b"after the gap", alice, carol)
+    # It is a place among the outcomes of release 0.1.0, of which none is kept.
+    numbers = ".".join(["0", *start.bookmark.split(".")[1:4]])
+    after = {start.shard: f"~{committee.name}~{paid.id}~{numbers}"}
+    options = {"pinned": "any", "committee": committee.name, "after": after}
+    with client.feed(**options) as feed, pytest.raises(CursorExpired):
         next(feed)
+    with client.feed(**options, allow_gaps=True) as feed:
+        assert next(feed).gap == "retention"
+
+
+@pytest.mark.parametrize("alteration", [{"endings": []}, {"signature": None}])
+def test_a_feed_takes_no_page_that_was_altered(proxy, committee, alice, carol, alteration):
+    pay(committee, b"hidden", alice, carol)
+    proxy.alter = lambda path, page: page | alteration if "/outcomes" in path else page
+    with proxy.client.feed(pinned="any", committee=committee.name) as feed:
+        with pytest.raises(Unknown, match="only with a node's signature"):
+            next(feed)
+        proxy.alter = lambda path, page: page
+        page = next(it for it in feed if it.certificates)
+        assert [it.payload for it in page.certificates] == [b"hidden"]
 
 
 def test_a_feed_with_pins_gives_nothing_of_another_committee(

@@ -83,21 +83,26 @@ def test_an_inbox_passes_over_what_it_cannot_show_in_full(proxy, client, committ
 
 
 @pytest.mark.parametrize(("outcome", "gap"), [("withdrawn", None), ("approved", "loss")])
-def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice, outcome, gap):
+def test_a_feed_names_the_outcomes_that_it_cannot_verify(
+    proxy, committee, alice, carol, outcome, gap
+):
     with proxy.client.feed(pinned="any", committee=committee.name, from_now=True) as feed:
         start = next(feed)
     decisions = [
         committee.open(payload, alice, no_reference=True) for payload in (b"a", b"b", b"c")
     ]
     for decision in decisions:
-        decision.withdraw(alice)
+        if decision is decisions[1] and outcome == "approved":
+            decision.approve(alice)
+            decision.approve(carol)
+        else:
+            decision.withdraw(alice)
 
     def newer(path, page):
         for ending in page.get("endings", ()):
             if ending["id"] == decisions[0].id:
                 ending["tally"]["outcome"] = "escalated"
             if ending["id"] == decisions[1].id:
-                ending["tally"]["outcome"] = outcome
                 ending["proof"]["open"]["body"]["pay_also"] = "mallory"
         return page
 

@@ -78,11 +78,14 @@ def test_a_link_that_is_slower_than_a_permit_is_named(proxy, proxied, approved):
         decision.wait()
 
 
-def test_a_feed_keeps_no_cleared_page_across_a_warning(proxy, proxied, approved, alice, rotate):
+def test_a_feed_keeps_no_cleared_page_across_a_warning(proxy, proxied, alice, rotate, request):
+    proxied.open(b"first", alice, no_reference=True).withdraw(alice)
+    request.getfixturevalue("approved")
+
     def newer(path, page):
-        for ending in page.get("endings", ())[:1]:
-            unknown = ending | {"tally": ending["tally"] | {"outcome": "escalated"}}
-            page["endings"].insert(0, unknown)
+        for ending in page.get("endings", ()):
+            if ending["tally"]["outcome"] == "withdrawn":
+                ending["tally"]["outcome"] = "escalated"
         return page
 
     proxy.alter = newer

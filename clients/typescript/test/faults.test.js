@@ -156,13 +156,31 @@ test("a feed stops at a gap, and waits out a limit", async (t) => {
     const feed = await client.feed({ ...options, ...more });
     return first(feed, (page) => page.certificates.length).finally(() => feed.return());
   };
-  const route = `/outcomes/${(await pay()).shard}`;
-  script(route, async (send) => ({ ...(await send()), gap: "of_a_newer_release" }));
-  await assert.rejects(pay(), { code: "cursor_expired" });
-  assert.equal((await pay({ allowGaps: true })).certificates[0].text, "pay");
+  const { shard } = await pay();
+  // The shard has never been at this place, so it tells of a loss.
+  const [route, after] = [`/outcomes/${shard}`, { [shard]: "999999.999.999.0" }];
+  const renamed = (page) => (page.gap === "loss" ? { ...page, gap: "of_a_newer_release" } : page);
+  script(route, async (send) => renamed(await send()));
+  await assert.rejects(pay({ after }), { code: "cursor_expired" });
+  assert.equal((await pay({ after, allowGaps: true })).certificates[0].text, "pay");
   script(route, failure("refused", "limit_reached"), honest);
   await pay({ onOutage: ({ code }) => outages.push(code) });
   assert.equal(outages[0], "limit_reached");
+});
+
+test("a feed takes no page from which an approval was taken", async (t) => {
+  const { script, committee, client } = await proxied(t);
+  await approved(committee, "hidden", alice, bob);
+  const [options, outages] = [{ committee: committee.name, pinned: [committee] }, []];
+  const pay = async (onOutage) => {
+    const feed = await client.feed({ ...options, onOutage });
+    return first(feed, () => true).finally(() => feed.return());
+  };
+  const route = `/outcomes/${(await pay()).shard}`;
+  script(route, async (send) => ({ ...(await send()), endings: [] }));
+  const page = await pay(({ message }) => (outages.push(message), script(route, honest)));
+  assert.match(outages[0], /only with a node's signature/);
+  assert.equal(page.certificates[0].text, "hidden");
 });
 
 test("a task that meets a quota keeps the reads that it has made", async (t) => {

@@ -661,6 +661,7 @@ fn notices_and_endings_are_written_as_prost_reads_them_at_every_width_of_a_lengt
             }),
         };
         let page = Outcomes {
+            signature: None,
             shard: samples.any(),
             gap: samples.maybe(GapCause::Loss),
             endings: samples.some(ending),

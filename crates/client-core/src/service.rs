@@ -4,8 +4,8 @@ use crate::{Error, Learned, Moment, Roster};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::{Certificate, Chain};
-use quorate_protocol::reply::{CommitteeView, GapCause, Revocation};
-use quorate_protocol::stream::FeedQuery;
+use quorate_protocol::reply::{CommitteeView, Revocation};
+use quorate_protocol::stream::{FeedQuery, Outcomes};
 use quorate_protocol::{Epoch, EpochNumber, Generation, GenerationId, Id, Name, Nonce};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
@@ -106,8 +106,13 @@ pub trait Service {
     /// Where a decision stands.
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error>;
 
-    /// The gap before the page that `query` asks for, apart from what that page withholds.
-    async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error>;
+    /// A page of the feed, and the decisions whose proofs only a newer release can read. With `elsewhere`, it asks
+    /// another node than it did last.
+    async fn outcomes(
+        &self,
+        query: FeedQuery,
+        elsewhere: bool,
+    ) -> Result<(Outcomes, Vec<Id>), Error>;
 
     /// Has `roster` [fetch](Roster::fetch) from a few nodes in turn, until it knows enough about `key`.
     async fn learn_roster(

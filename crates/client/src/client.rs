@@ -283,7 +283,7 @@ impl Client {
         let name = Some(committee.epoch.committee());
         let selection = stream::Selection { committee: name, ..Default::default() };
         let now = stream::FeedQuery { selection, from_now: true, ..Default::default() };
-        let shard_ms = self.outcomes(now).await?.bookmark.time_ms;
+        let shard_ms = self.unsigned_outcomes(now).await?.bookmark.time_ms;
         Ok(terms_at(shard_ms.max(now_ms()), committee, life_ms))
     }
 

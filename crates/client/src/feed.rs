@@ -1,17 +1,18 @@
 //! Following the outcomes of decisions, from a position that can be saved.
 
-use crate::client::{ask, of_kind};
+use crate::client::ask;
 use crate::limits::time_per_request;
 use crate::rounds::Rounds;
 use crate::{Client, FeedOptions};
-use futures_util::future::{BoxFuture, join_all};
+use futures_util::future::{BoxFuture, join_all, maybe_done};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use quorate_client_core::{Error, check_shards};
 use quorate_planted::planted;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Located, Outcomes, Proof};
-use quorate_protocol::{Failure, Reply, Request, ShardId, Topic};
+use quorate_protocol::{Failure, Reply, Request, ShardId, Topic, Unknown};
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::{Instant, sleep_until};
 
@@ -32,6 +33,8 @@ const PROOFS_AT_ONCE: usize = 8;
 pub struct Feed {
     client: Client,
     shards: Vec<ShardId>,
+    /// Of the whole network.
+    shard_count: u32,
     /// The most that each shard has told of since its last gap. A later page may lag.
     newest: BTreeMap<ShardId, u64>,
     /// Those that will start from a later "now" than the reader did, unless that is allowed.
@@ -49,9 +52,16 @@ struct Answered {
 }
 
 impl Client {
-    /// One page of one shard's feed.
+    /// One page of one shard's feed, which a node has signed. The proofs in it are not verified.
     pub async fn outcomes(&self, query: FeedQuery) -> Result<Outcomes, Failure> {
         self.start_page(query).await
+    }
+
+    /// The same on the word of whatever answers, which may have taken outcomes out. Any release gives one.
+    pub async fn unsigned_outcomes(&self, query: FeedQuery) -> Result<Outcomes, Failure> {
+        let wants_proofs = query.selection.proofs;
+        let page = ask!(self, Request::Outcomes(query.into()), Reply::Outcomes(it) => *it)?;
+        self.with_fenced_proofs(page, wants_proofs).await
     }
 
     /// Where to list the history from, for all that has opened since `bookmark`, and whether any is gone.
@@ -59,27 +69,43 @@ impl Client {
         ask!(self, Request::Locate { topic, bookmark: bookmark.into() }, Reply::Located(it) => *it)
     }
 
-    /// Sends it now. A proof that the service has fenced off is taken from its certificate.
+    /// Sends it now.
     fn start_page(
         &self,
         query: FeedQuery,
     ) -> impl Future<Output = Result<Outcomes, Failure>> + use<> {
         let (client, wants_proofs) = (self.clone(), query.selection.proofs);
-        let response = self.start_call(Request::Outcomes(query.into()));
+        let mut page = Box::pin(maybe_done(async move {
+            match client.reader().outcomes(query).await {
+                Ok((page, _)) => client.with_fenced_proofs(page, wants_proofs).await,
+                Err(Error::Failure(why)) => Err(why),
+                Err(why) => Err(Unknown::Disconnected { reason: why.to_string() }.into()),
+            }
+        }));
+        (&mut page).now_or_never();
         async move {
-            let mut page = of_kind!(response.await.answer?, Reply::Outcomes(page) => *page)?;
-            // A page that may lag has no clearances, and so does not say why a proof is missing.
-            let is_fenced = |it: &&mut Ending| {
-                wants_proofs
-                    && it.proof.is_none()
-                    && it.tally.outcome == Outcome::Approved
-                    && !it.tally.may_act()
-            };
-            let all = page.endings.iter_mut().chain(&mut page.withheld);
-            let fetches = Vec::from_iter(all.filter(is_fenced).map(|it| client.add_proof(it)));
-            stream::iter(fetches).buffer_unordered(PROOFS_AT_ONCE).try_collect::<()>().await?;
-            Ok(page)
+            (&mut page).await;
+            page.as_mut().take_output().expect("it is done")
         }
+    }
+
+    /// A proof that the service has fenced off is taken from its certificate.
+    async fn with_fenced_proofs(
+        &self,
+        mut page: Outcomes,
+        wants_proofs: bool,
+    ) -> Result<Outcomes, Failure> {
+        // A page that may lag has no clearances, and so does not say why a proof is missing.
+        let is_fenced = |it: &&mut Ending| {
+            wants_proofs
+                && it.proof.is_none()
+                && it.tally.outcome == Outcome::Approved
+                && !it.tally.may_act()
+        };
+        let all = page.endings.iter_mut().chain(&mut page.withheld);
+        let fetches = Vec::from_iter(all.filter(is_fenced).map(|it| self.add_proof(it)));
+        stream::iter(fetches).buffer_unordered(PROOFS_AT_ONCE).try_collect::<()>().await?;
+        Ok(page)
     }
 
     async fn add_proof(&self, ending: &mut Ending) -> Result<(), Failure> {
@@ -98,11 +124,13 @@ impl Client {
 
     /// Each shard's first page comes at once, even if it is empty.
     pub async fn feed(&self, options: FeedOptions) -> Result<Feed, Failure> {
-        let shards = options.shards_of(self.network().await?.shards.len() as u32);
+        let shard_count = self.network().await?.shards.len() as u32;
+        let shards = options.shards_of(shard_count);
         let feed = Feed {
             client: self.clone(),
             late: Some(shards.iter().copied().filter(|it| options.is_late(*it)).collect()),
             shards,
+            shard_count,
             newest: BTreeMap::new(),
             withheld: Vec::new(),
             rounds: Rounds::new(Instant::now()),
@@ -157,6 +185,7 @@ impl Feed {
         let Some(Answered { mut query, page, ahead }) = self.asked.next().await else {
             return std::future::pending().await;
         };
+        let page = page.and_then(|it| check_shards(&it, self.shard_count).map(|()| it));
         if let Some(late) = &mut self.late
             && page.is_err()
             && query.from_now

@@ -7,8 +7,8 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::attestation::Attestation;
 use quorate_protocol::fleet::{Node, RosterHistory};
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Receipt, Trust};
-use quorate_protocol::reply::{FleetView, GapCause};
-use quorate_protocol::stream::FeedQuery;
+use quorate_protocol::reply::FleetView;
+use quorate_protocol::stream::{FeedQuery, Outcomes};
 use quorate_protocol::{EpochNumber, Failure, Id, Name, NodeId, Nonce, Refusal, Reply, Request};
 use rand::seq::SliceRandom;
 use std::sync::Arc;
@@ -137,13 +137,17 @@ impl Client {
     }
 
     async fn attest(&self, request: Request, elsewhere: bool) -> Result<Attestation, Error> {
+        Ok(ask!(self.detour(elsewhere).await?, request, Reply::Attestation(it) => *it)?)
+    }
+
+    /// This client, or with `elsewhere` one that sends to each node in turn.
+    async fn detour(&self, elsewhere: bool) -> Result<Self, Failure> {
         if !elsewhere {
-            return Ok(ask!(self, request, Reply::Attestation(it) => *it)?);
+            return Ok(self.clone());
         }
         let nodes = self.network().await?.nodes;
         let next = nodes.get(self.knowledge.detours.fetch_add(1, Relaxed) % nodes.len().max(1));
-        let client = next.map_or_else(|| self.clone(), |it| self.via(it.id));
-        Ok(ask!(client, request, Reply::Attestation(it) => *it)?)
+        Ok(next.map_or_else(|| self.clone(), |it| self.via(it.id)))
     }
 
     async fn fetch_history(&self, roster: &Roster) -> Result<(), Error> {
@@ -195,8 +199,13 @@ impl Service for Client {
         Ok(Client::certificate(self, committee, id).await?)
     }
 
-    async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error> {
-        Ok(self.outcomes(query).await?.gap_before())
+    async fn outcomes(
+        &self,
+        query: FeedQuery,
+        elsewhere: bool,
+    ) -> Result<(Outcomes, Vec<Id>), Error> {
+        let (client, request) = (self.detour(elsewhere).await?, Request::Outcomes(query.into()));
+        Ok((ask!(client, request, Reply::Outcomes(it) => *it)?, Vec::new()))
     }
 
     /// One node's history may lag. It may also lack a receipt that this client can use, as for an

@@ -1,4 +1,4 @@
-//! Reads whose answer this node signs: attestations of committees, and listings of a history.
+//! Reads whose answer this node signs: attestations of committees, listings of a history, and pages of a feed.
 //!
 //! The node where such a request enters makes the ordinary reads that it stands for, and signs what they
 //! gave. So each obeys the same promises as an ordinary read, goes to the witnesses if its shard is down,
@@ -12,6 +12,7 @@ use quorate_protocol::attestation::{
 };
 use quorate_protocol::listing::ListedPage;
 use quorate_protocol::reply::Items;
+use quorate_protocol::stream::{Outcomes, PageContext};
 use quorate_protocol::{
     Answer, Failure, Millis, NodeId, Reply, Request, Response, Unknown, Verified,
 };
@@ -37,8 +38,7 @@ enum Part {
     Committee(AttestedCommittee),
     Decision(AttestedDecision),
     Page(Box<Items>),
-    /// The time of the shard's log.
-    Logged(Millis),
+    Outcomes(Box<Outcomes>),
     Failed(Failure),
 }
 
@@ -48,7 +48,7 @@ impl From<Answer> for Part {
             Ok(Reply::Committee(view)) => Self::Committee((&view).into()),
             Ok(Reply::Decision(view)) => Self::Decision((&*view).into()),
             Ok(Reply::Items(page)) => Self::Page(page),
-            Ok(Reply::Outcomes(page)) => Self::Logged(page.bookmark.time_ms),
+            Ok(Reply::Outcomes(page)) => Self::Outcomes(page),
             Ok(_) => Self::Failed(of_the_wrong_kind()),
             Err(why) => Self::Failed(why),
         }
@@ -150,18 +150,25 @@ impl Host {
             _ => None,
         }));
         let decisions = attested_decisions(&parts);
+        let fleet = self.settings.stand_ins.restore.unwrap_or(self.network);
+        let roster = self.witness.roster();
         match (request, parts.swap_remove(0)) {
             (Request::Attest { nonce, .. }, _) if !attested.is_empty() => {
-                let fleet = self.settings.stand_ins.restore.unwrap_or(self.network);
-                let version = self.witness.roster().version();
                 let attestation =
-                    Attestation::new(fleet, *nonce, version, attested, decisions, sign);
+                    Attestation::new(fleet, *nonce, roster.version(), attested, decisions, sign);
                 Ok(Reply::Attestation(attestation.into()))
             }
-            (Request::Listing { scope, .. }, Part::Logged(logged_ms)) => match parts.pop() {
+            (Request::Outcomes(query), Part::Outcomes(mut page))
+                if let Some(nonce) = query.nonce =>
+            {
+                let (roster_version, shards) = (roster.version(), self.settings.charter.shards);
+                PageContext { fleet, nonce, query, roster_version, shards }.sign(&mut page, sign);
+                Ok(Reply::Outcomes(page))
+            }
+            (Request::Listing { scope, .. }, Part::Outcomes(present)) => match parts.pop() {
                 Some(Part::Page(items)) => {
                     let is_ignored = planted!("list-is-dated-by-the-clocks");
-                    let logged_ms = if is_ignored { Millis::MAX } else { logged_ms };
+                    let logged_ms = if is_ignored { Millis::MAX } else { present.bookmark.time_ms };
                     let page = ListedPage::new(&self.network, **scope, logged_ms, *items, sign);
                     Ok(Reply::Listing(page.into()))
                 }

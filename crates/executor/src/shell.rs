@@ -539,7 +539,7 @@ impl<'a, H: Host> Shell<'a, H> {
         let place = self.machine.bookmarks().get(&shard).copied();
         async move {
             let Some(place) = place else { return Ok(None) };
-            let has_lost = footing.has_lost(&host.client().reader().service, shard, place).await?;
+            let has_lost = footing.has_lost(&host.client().reader(), shard, place).await?;
             Ok(has_lost.then_some(GoneBack(shard)))
         }
     }

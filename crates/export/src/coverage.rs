@@ -184,7 +184,7 @@ impl Coverage {
         }
         let selection = Selection { committee: Some(committee), ..Selection::default() };
         let query = FeedQuery { selection, after: Some(began.unnamed()), ..FeedQuery::default() };
-        let ended_since = client.outcomes(query).await?.gap;
+        let ended_since = client.unsigned_outcomes(query).await?.gap;
         let opened_since = client.locate(Topic::Committee(committee), *began).await?.gap;
         Ok([ended_since, opened_since].iter().flatten().all(|it| *it == GapCause::Restart))
     }

@@ -342,7 +342,7 @@ impl Export {
         let (client, selection) =
             (host.client(), Selection { committee: Some(committee), ..Selection::default() });
         let began = client
-            .outcomes(FeedQuery { selection, from_now: true, ..FeedQuery::default() })
+            .unsigned_outcomes(FeedQuery { selection, from_now: true, ..FeedQuery::default() })
             .await?
             .bookmark;
         // Our own clock counts in case the shard's time is ahead, and is then set back.

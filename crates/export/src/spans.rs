@@ -39,7 +39,7 @@ pub async fn read(
     let selection =
         Selection { committee: Some(committee), prefix: None, proofs: false, times: false };
     let query = FeedQuery { selection, may_lag: true, ..FeedQuery::default() };
-    let oldest = client.outcomes(query.clone()).await?;
+    let oldest = client.unsigned_outcomes(query.clone()).await?;
     let reader = Reader { client: client.clone(), query, pattern: oldest.bookmark };
     let first =
         oldest.endings.first().map_or(oldest.bookmark.number, |it| it.number.saturating_sub(1));
@@ -67,7 +67,7 @@ impl Reader {
     async fn narrow(&self, mut numbers: Range<u64>, time: Millis) -> Result<Range<u64>, Failure> {
         while numbers.start + SHORTEST_SPAN < numbers.end && (1..Millis::MAX).contains(&time) {
             let middle = numbers.start.midpoint(numbers.end);
-            let page = self.client.outcomes(self.after(middle)).await?;
+            let page = self.client.unsigned_outcomes(self.after(middle)).await?;
             match page.endings.iter().map(|it| it.opened_ms).max() {
                 Some(latest) if latest < time => numbers.start = middle,
                 Some(_) => numbers.end = page.bookmark.number.min(numbers.end - SHORTEST_SPAN / 2),
@@ -119,6 +119,6 @@ impl Reader {
     async fn page_after(&self, number: u64) -> Result<(u64, Outcomes), Failure> {
         let mut query = self.after(number);
         (query.selection.proofs, query.selection.times, query.wait_ms) = (true, true, WAIT_MS);
-        Ok((number, self.client.outcomes(query).await?))
+        Ok((number, self.client.unsigned_outcomes(query).await?))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Only the ledger hashes another: its records as they are [stored](crate::stored).
 
+use crate::reply::GapCause;
 use quorate_crypto::{Hash, PublicKey};
 
 /// Builds canonical bytes: a tag that names the kind and its version, then fields in order.
@@ -48,5 +49,16 @@ impl Canonical {
 
     pub fn hash(self) -> Hash {
         Hash::of(&self.0)
+    }
+}
+
+impl GapCause {
+    /// Its number in signed bytes.
+    pub(crate) fn signed_as(self) -> u8 {
+        match self {
+            Self::Retention => 1,
+            Self::Loss => 2,
+            Self::Restart => 3,
+        }
     }
 }

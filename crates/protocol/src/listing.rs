@@ -5,7 +5,7 @@
 
 use crate::canonical::Canonical;
 use crate::proof::Receipt;
-use crate::reply::{Gap, GapCause, Items, Outcome};
+use crate::reply::{Gap, Items, Outcome};
 use crate::{EpochNumber, Id, Millis, Name};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
@@ -109,12 +109,7 @@ fn message(
 ) -> Vec<u8> {
     let id = |to: Canonical, id: &Id| to.raw(&id.0);
     let gap = |to: Canonical, it: &Gap| {
-        let cause: u8 = match it.cause {
-            GapCause::Retention => 1,
-            GapCause::Loss => 2,
-            GapCause::Restart => 3,
-        };
-        to.number(it.from_ms).number(it.until_ms).number(cause)
+        to.number(it.from_ms).number(it.until_ms).number(it.cause.signed_as())
     };
     let decision = |to: Canonical, it: &ListedDecision| {
         to.raw(&it.id.0).number(it.opened_ms).number(it.epoch).number(it.outcome as u8)

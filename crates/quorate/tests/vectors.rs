@@ -7,6 +7,8 @@
 mod envelopes;
 #[path = "vectors/foundings.rs"]
 mod foundings;
+#[path = "vectors/pages.rs"]
+mod pages;
 #[path = "vectors/payments.rs"]
 mod payments;
 #[path = "vectors/reports.rs"]

@@ -32,7 +32,7 @@ impl FollowerReads {
         let Request::Outcomes(query) = &*pending.request else { return Some(pending) };
         let witnessed = shard.state.ledger().witnessed();
         let may_serve = self.out < MAX_OUT
-            && matches!(pending.caller.origin, Origin::Client(_))
+            && matches!(pending.caller.origin, Origin::Client(_) | Origin::Part { .. })
             && !pending.caller.needs_leader
             && shard.raft.is_sure()
             && !shard.is_moving(witnessed);

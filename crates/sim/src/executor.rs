@@ -50,6 +50,7 @@ impl Executor {
             from_now: false,
             wait_ms,
             may_lag,
+            nonce: None,
         }))
     }
 

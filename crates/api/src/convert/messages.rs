@@ -222,7 +222,8 @@ structs! {
     Branch { shard, timeline, witnessed, rival, epochs }
     BranchEpoch { committee, number, hash }
     NearLimit { name, committee, whose, used, limit }
-    FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }
+    FeedQuery { shard, selection, after, from_now, wait_ms, may_lag, nonce }
+    PageSignature { roster_version, shards, receipt }
     Ending { number, committee, id, tally, opened_ms, proof }
     Proof { open, approvals, rejections, withdrawal, receipt, voted_ms }
     Invitation { id, open, epoch, epoch_hash, opened_ms }
@@ -238,7 +239,7 @@ structs! {
 
 impl Wire<pb::Outcomes> for Outcomes {
     fn to_wire(&self) -> pb::Outcomes {
-        let Self { shard, gap, ref endings, bookmark, newest, ref withheld, other_gap } = *self;
+        let Self { shard, gap, ref endings, bookmark, newest, ref withheld, other_gap, .. } = *self;
         pb::Outcomes {
             shard,
             gap: gap.to_wire(),
@@ -247,13 +248,16 @@ impl Wire<pb::Outcomes> for Outcomes {
             newest,
             withheld: withheld.to_wire(),
             other_gap: other_gap.to_wire(),
+            signature: self.signature.as_deref().map(Wire::to_wire),
         }
     }
     fn from_wire(wire: pb::Outcomes) -> Result<Self, Malformed> {
-        let pb::Outcomes { shard, gap, endings, bookmark, newest, withheld, other_gap } = wire;
+        let pb::Outcomes { shard, gap, endings, bookmark, newest, withheld, other_gap, signature } =
+            wire;
+        let signature = signature.map(PageSignature::from_wire).transpose()?.map(Box::new);
         let (withheld, other_gap) = (field!(withheld), field!(other_gap));
         let (gap, endings, bookmark) = (field!(gap), field!(endings), field!(bookmark));
-        Ok(Self { shard, gap, endings, bookmark, newest, withheld, other_gap })
+        Ok(Self { shard, gap, endings, bookmark, newest, withheld, other_gap, signature })
     }
 }
 nested!(Outcomes, Outcomes);

@@ -40,8 +40,9 @@ pub fn batched_notice_bytes(notice: &[u8]) -> usize {
 
 /// Appends a `Response` of a batch.
 pub(crate) fn write_outcomes(tag: u32, served_by: NodeId, page: &Outcomes, to: &mut Vec<u8>) {
+    let (withheld, signature) = (page.withheld.clone(), page.signature.clone());
     let head: pb::Outcomes =
-        Outcomes { endings: Vec::new(), withheld: page.withheld.clone(), ..*page }.to_wire();
+        Outcomes { endings: Vec::new(), withheld, signature, ..*page }.to_wire();
     let votes = page.endings.iter().flat_map(|it| &it.proof).map(|it| 6 + it.approvals.len());
     to.reserve(128 * (page.endings.len() + votes.sum::<usize>()));
     let outcomes = |to: &mut Fields| {

@@ -4,7 +4,7 @@
 //! does, by the hashes in a bookmark. But a payer may work for long on what it has read, and its reader may be
 //! waiting on a connection that the resume has cut. So before it pays, it asks the feed itself.
 
-use crate::{Error, Moment, PERMIT_MS, Service};
+use crate::{Error, Moment, PERMIT_MS, Reader, Service};
 use quorate_planted::planted;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
@@ -40,31 +40,32 @@ impl Footing {
     /// Like [`Self::ask`], unless the shard has just confirmed that place.
     pub async fn has_lost(
         &self,
-        service: &impl Service,
+        reader: &Reader<impl Service>,
         shard: ShardId,
         after: Bookmark,
     ) -> Result<bool, Error> {
         let confirmed = self.confirmed().get(&shard).copied();
-        if confirmed
-            .is_some_and(|it| it.place == after && service.now().ms_since(it.asked) < it.life_ms)
-            || planted!("payer-believes-its-generation")
+        if confirmed.is_some_and(|it| {
+            it.place == after && reader.service.now().ms_since(it.asked) < it.life_ms
+        }) || planted!("payer-believes-its-generation")
         {
             return Ok(false);
         }
-        self.ask(service, shard, after).await
+        self.ask(reader, shard, after).await
     }
 
     /// Whether the feed tells of a loss to a reader that stands at `after`.
     pub async fn ask(
         &self,
-        service: &impl Service,
+        reader: &Reader<impl Service>,
         shard: ShardId,
         after: Bookmark,
     ) -> Result<bool, Error> {
-        let (selection, asked) = (self.selection.clone(), service.now());
+        let (selection, asked) = (self.selection.clone(), reader.service.now());
         let query = FeedQuery { shard, selection, after: Some(after), ..FeedQuery::default() };
-        let has_lost = service.gap(query).await? == Some(GapCause::Loss);
-        let life_ms = (PERMIT_MS + STRETCH * service.now().ms_since(asked)).min(LONGEST_LIFE_MS);
+        let has_lost = reader.outcomes(query).await?.0.gap_before() == Some(GapCause::Loss);
+        let life_ms =
+            (PERMIT_MS + STRETCH * reader.service.now().ms_since(asked)).min(LONGEST_LIFE_MS);
         match has_lost {
             true => self.confirmed().remove(&shard),
             false => self.confirmed().insert(shard, Confirmation { place: after, asked, life_ms }),

@@ -393,8 +393,8 @@ impl Payer {
         let wait = Word::of(&committee.head(), live, &reader.learned())?.wait(Some(&after));
         let has_lost = match wait {
             Some(Wait::Thaw) => return Ok(Reading { wait, revocation }),
-            Some(Wait::Feed) => self.footing.ask(&reader.service, shard, after).await?,
-            None => self.footing.has_lost(&reader.service, shard, after).await?,
+            Some(Wait::Feed) => self.footing.ask(reader, shard, after).await?,
+            None => self.footing.has_lost(reader, shard, after).await?,
         };
         self.pass(shard, has_lost.then_some(GapCause::Loss))?;
         Ok(Reading { wait: has_lost.then_some(Wait::Feed), revocation })

@@ -52,7 +52,7 @@ impl FeedOptions {
     pub fn first_query(&self, shard: ShardId) -> FeedQuery {
         let (selection, from_now) = (self.selection.clone(), self.from_now);
         let after = self.after.get(&shard).map(|it| if from_now { it.with_start() } else { *it });
-        FeedQuery { shard, selection, after, from_now, wait_ms: 0, may_lag: false }
+        FeedQuery { shard, selection, after, from_now, ..FeedQuery::default() }
     }
 }
 

@@ -10,7 +10,7 @@ use super::saved::Marked;
 use super::task::Host;
 use crate::error::{invalid, require};
 use crate::feed::{CheckedPage, FeedOptions, Notes, Payer, PayerOptions, Place};
-use crate::{Committees, Error, Reader, lock};
+use crate::{Committees, Error, Reader, check_shards, lock};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
@@ -39,6 +39,7 @@ pub(super) struct FeedArguments {
 
 pub(super) struct Feed {
     options: FeedOptions,
+    shard_count: u32,
     committees: Arc<Committees>,
     shards: Mutex<BTreeMap<ShardId, Fetching>>,
     payer: futures_util::lock::Mutex<Payer>,
@@ -106,7 +107,13 @@ impl Feed {
         places.retain(|shard, _| shards.contains_key(shard));
         let limits = PayerOptions { approvals_per_page, allow_gaps };
         let payer = Payer::new(&options, places, committees.clone(), limits).into();
-        Ok(Self { options, committees, shards: shards.into(), payer })
+        Ok(Self {
+            options,
+            shard_count: given.shard_count,
+            committees,
+            shards: shards.into(),
+            payer,
+        })
     }
 
     pub fn shards(&self) -> Vec<ShardId> {
@@ -122,7 +129,8 @@ impl Feed {
     pub async fn fetch(&self, reader: &Reader<Host>, shard: ShardId) -> Result<Vec<Id>, Error> {
         let asked = lock(&self.shards).get(&shard).map(|it| it.next.clone());
         let asked = asked.ok_or(invalid("the feed does not follow that shard"))?;
-        let (mut page, too_new) = reader.service.outcomes(asked.clone()).await?;
+        let (mut page, too_new) = reader.outcomes(asked.clone()).await?;
+        check_shards(&page, self.shard_count)?;
         if asked.after.is_none() && self.options.is_late(shard) {
             page.gap = Some(GapCause::Loss);
         }

@@ -8,7 +8,6 @@ use crate::{Error, Learned, Live, Roster, Service};
 use quorate_crypto::PublicKey;
 use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::{Certificate, Chain};
-use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{FeedQuery, Outcomes};
 use quorate_protocol::{EpochNumber, Failure, GenerationId, Id, Name, Nonce, Refusal};
 use serde::de::DeserializeOwned;
@@ -44,26 +43,6 @@ impl Host {
             Err(Error::Failure(Failure::Refused(Refusal::Forbidden { .. }))) => Ok(None),
             answer => answer.map(|it: Founding| it.generation_id),
         }
-    }
-
-    /// A page, and the decisions whose proofs only a newer release can read.
-    pub async fn outcomes(&self, asked: FeedQuery) -> Result<(Outcomes, Vec<Id>), Error> {
-        let FeedQuery { shard, selection, after, from_now, wait_ms, .. } = asked;
-        let query = json!({
-            "committee": selection.committee,
-            "prefix": selection.prefix,
-            "proofs": selection.proofs,
-            "times": selection.times,
-            "after": after,
-            "from_now": from_now && after.is_none(),
-        });
-        let get = Ask { wait_ms, ..Ask::get(format!("/outcomes/{shard}"), query) };
-        let body = self.fetch(get).await?;
-        let read = serde_json::from_slice(&body).map(|page| (page, Vec::new()));
-        let (page, too_new): (Outcomes, _) =
-            read.or_else(|_| salvage(&body)).map_err(unreadable)?;
-        require!(page.shard == shard, "the page is not one of shard {shard}");
-        Ok((page, too_new))
     }
 }
 
@@ -116,8 +95,29 @@ impl Service for Host {
         Certificate::deserialize(Value::from(fields)).map_err(unreadable)
     }
 
-    async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error> {
-        Ok(self.outcomes(query).await?.0.gap_before())
+    async fn outcomes(
+        &self,
+        asked: FeedQuery,
+        elsewhere: bool,
+    ) -> Result<(Outcomes, Vec<Id>), Error> {
+        let FeedQuery { shard, selection, after, from_now, wait_ms, may_lag, nonce } = asked;
+        let query = json!({
+            "committee": selection.committee,
+            "prefix": selection.prefix,
+            "proofs": selection.proofs,
+            "times": selection.times,
+            "after": after,
+            "from_now": from_now,
+            "may_lag": may_lag,
+            "nonce": nonce,
+        });
+        let get = Ask { wait_ms, elsewhere, ..Ask::get(format!("/outcomes/{shard}"), query) };
+        let body = self.fetch(get).await?;
+        let read = serde_json::from_slice(&body).map(|page| (page, Vec::new()));
+        let (page, too_new): (Outcomes, _) =
+            read.or_else(|_| salvage(&body)).map_err(unreadable)?;
+        require!(page.shard == shard, "the page is not one of shard {shard}");
+        Ok((page, too_new))
     }
 
     async fn learn_roster(

@@ -13,11 +13,11 @@ use crate::{Committee, Error, Learned, Live, Moment, Permit, Permits, Reader, Se
 use quorate_crypto::{BulkVerifier, Claim};
 use quorate_planted::planted;
 use quorate_protocol::attestation::{Attestation, AttestedCommittee, AttestedDecisions};
-use quorate_protocol::proof::ProofError;
+use quorate_protocol::proof::{ProofError, Receipt};
 use quorate_protocol::{Failure, Name, Nonce, Refusal, Unknown};
 
 /// How many nodes are asked for one attestation, if each gives one that does not count.
-const MOST_NODES: usize = 5;
+pub(super) const MOST_NODES: usize = 5;
 
 /// A nonce that is used once, and the moment at which it was drawn.
 #[derive(Debug)]
@@ -52,22 +52,31 @@ impl Challenge {
         known: &Learned,
         verifier: &BulkVerifier,
     ) -> Result<Attested, Error> {
-        let (key, signature) = (&attestation.receipt.key, &attestation.receipt.signature);
         let is_fresh =
             attestation.nonce == self.nonce || planted!("payer-takes-an-old-attestation");
         require!(is_fresh, "it answers another request");
         require!(attestation.fleet == known.fleet.id, "it is from another fleet");
-        check_giver(&known.trust, &attestation.receipt)?;
-        require!(!known.has_left(key), "it is signed by {key}, which has left the fleet");
-        if !verifier.verify(&[Claim { key, message: &attestation.message(), signature }])[0] {
-            return Err(ProofError::BadSignature(*key).into());
-        }
+        check_fresh_receipt(&attestation.receipt, &attestation.message(), known, verifier)?;
         Ok(Attested {
             committees: attestation.committees,
             decisions: attestation.decisions,
             permit: self.permit,
         })
     }
+}
+
+/// Only a node that is still in the fleet can speak of the present.
+pub(super) fn check_fresh_receipt(
+    receipt: &Receipt,
+    message: &[u8],
+    known: &Learned,
+    verifier: &BulkVerifier,
+) -> Result<(), Error> {
+    let Receipt { key, signature } = receipt;
+    check_giver(&known.trust, receipt)?;
+    require!(!known.has_left(key), "it is signed by {key}, which has left the fleet");
+    let is_valid = verifier.verify(&[Claim { key, message, signature }])[0];
+    is_valid.then_some(()).ok_or(ProofError::BadSignature(*key).into())
 }
 
 impl Attested {
@@ -126,7 +135,7 @@ impl<S: Service> Reader<S> {
             let asked = self.service.attestation(challenge.nonce(), names, flaw.is_some()).await;
             flaw = Some(match asked {
                 Ok(attestation) => {
-                    self.learn_of_signer(&attestation).await?;
+                    self.learn_of_signer(&attestation.receipt, attestation.roster_version).await?;
                     match challenge.check(attestation, &self.roster.learned(), &self.verifier) {
                         Ok(attested) => return Ok(attested),
                         Err(why) => why.to_string(),
@@ -145,11 +154,16 @@ impl<S: Service> Reader<S> {
     }
 
     /// Reads the roster's history if the signer is new, or if it knows of a change that may have retired a key.
-    async fn learn_of_signer(&self, attestation: &Attestation) -> Result<(), Error> {
-        let (key, version) = (&attestation.receipt.key, attestation.roster_version);
-        self.trust_for(&attestation.receipt).await?;
+    pub(super) async fn learn_of_signer(
+        &self,
+        receipt: &Receipt,
+        version: u64,
+    ) -> Result<(), Error> {
+        self.trust_for(receipt).await?;
         if self.roster.note_mention(version) {
-            self.service.learn_roster(&self.roster, key, |it, _| it.has_mentioned()).await?;
+            self.service
+                .learn_roster(&self.roster, &receipt.key, |it, _| it.has_mentioned())
+                .await?;
             self.roster.note_asked_for(version);
         }
         Ok(())

@@ -3,12 +3,14 @@
 mod attested;
 mod certificate;
 mod committee;
+mod pages;
 mod reader;
 mod roster;
 
 pub use attested::{Attested, Challenge};
 pub use certificate::VerifiedCertificate;
 pub use committee::{Committee, Committees};
+pub use pages::check_shards;
 pub use reader::Reader;
 pub use roster::{Fleet, Learned, Roster};
 

@@ -176,9 +176,10 @@ macro_rules! in_json_or_stored_layout {
 }
 pub(crate) use in_json_or_stored_layout;
 
-/// The same for a type that is not stored whole: between nodes it travels as all of its fields.
+/// The same for a type that is not stored whole: between nodes it travels as all of its fields, `but` for
+/// an optional one that only a client is given.
 macro_rules! in_json_or_as_fields {
-    ($type:ty { $($field:ident),* }) => {
+    ($type:ty { $($field:ident),* } $(but $absent:ident)?) => {
         impl serde::Serialize for $type {
             fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
                 match to.is_human_readable() {
@@ -191,7 +192,7 @@ macro_rules! in_json_or_as_fields {
             fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
                 match from.is_human_readable() {
                     true => Self::deserialize(from),
-                    false => serde::Deserialize::deserialize(from).map(|($($field),*)| Self { $($field),* }),
+                    false => serde::Deserialize::deserialize(from).map(|($($field),*)| Self { $($field,)* $($absent: None)? }),
                 }
             }
         }

@@ -345,3 +345,51 @@ fn files_cannot_show_a_later_hold_so_only_a_node_can_clear_them() {
         desk.exits(UNKNOWN, &format!("{verify} --approved --timeout 1s"), "");
     }
 }
+
+/// Serves a relay that alters each page of the feed, and shows that no payer moves on behind it.
+fn no_payer_takes_a_page(alter: fn(&mut pb::Response), saying: &str) {
+    let payers = Payers::new(treasury(ONE_NODE));
+    let Payers { desk, genesis, .. } = &payers;
+    desk.id(&format!("quorate decision open treasury wages --approve {HONEST}"));
+    let _relay = serve_relay(desk, "relayed.toml", |_| true, alter);
+    let executor = format!("{PAYER} executor --committee treasury --genesis {genesis} --once");
+    let pay =
+        |file| format!("{executor} --state state.db --from-start -c {file} -- sh -c 'cat >> paid'");
+    desk.exits(UNKNOWN, &pay("relayed.toml"), saying);
+    assert!(!desk.path("paid").exists() && !payers.is_paid_by_the_library("relayed.toml", UNKNOWN));
+    desk.ok(&pay("net/cluster.toml").replace("--from-start ", ""));
+    assert_eq!(desk.read("paid").lines().count(), 2, "its bookmark had passed neither");
+}
+
+#[test]
+fn a_balancer_cannot_hide_an_approval_from_the_feed() {
+    let hide = |response: &mut pb::Response| {
+        if let Some(Kind::Outcomes(page)) = kind(response) {
+            page.endings.retain(|it| it.number != 1);
+        }
+    };
+    no_payer_takes_a_page(hide, "is not valid");
+}
+
+#[test]
+fn no_payer_goes_back_to_unsigned_pages_if_a_node_signs_none() {
+    let as_an_old_node = |response: &mut pb::Response| {
+        if let Some(Kind::Outcomes(page)) = kind(response) {
+            page.signature = None;
+        }
+    };
+    no_payer_takes_a_page(as_an_old_node, "upgrade them first");
+}
+
+#[test]
+fn a_balancer_cannot_hide_a_shard_from_the_feed() {
+    let desk = treasury("--nodes 1 --shards 2 --threads 1");
+    let hide = |response: &mut pb::Response| {
+        if let Some(Kind::Network(view)) = kind(response) {
+            view.shards.truncate(1);
+        }
+    };
+    let _relay = serve_relay(&desk, "relayed.toml", |_| true, hide);
+    let executor = "quorate executor --state state.db --once --from-start -c relayed.toml -- true";
+    desk.exits(UNKNOWN, executor, "one of 2 shards");
+}

@@ -4,40 +4,15 @@ use crate::backup::connect;
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use crate::executor::until;
 use crate::new_values::serve_relay;
-use quorate_api::pb::{self, reply::Kind, response::Answer};
 use quorate_protocol::{Id, Open, Payload, Request};
 use serde_json::{Value, json};
-use std::sync::{Mutex, OnceLock};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
-
-const QUORUM: &str = "--approve -k alice.key -k bob.key";
 
 fn lines(desk: &Desk, file: &str) -> Vec<String> {
     let text = std::fs::read_to_string(desk.path(file)).unwrap_or_default();
     text.lines().map(String::from).collect()
-}
-
-#[test]
-#[should_panic(expected = "open bug Z53: ")]
-fn a_balancer_cannot_hide_an_approval_from_the_feed() {
-    let desk = treasury(ONE_NODE);
-    let [_, hidden, last] =
-        ["a", "b", "c"].map(|it| desk.id(&format!("quorate decision open treasury {it} {QUORUM}")));
-    static HIDDEN: Mutex<Vec<u8>> = Mutex::new(Vec::new());
-    *HIDDEN.lock().unwrap() = hex::decode(&hidden).unwrap();
-    let hide = |it: &mut pb::Response| {
-        if let Some(Answer::Reply(pb::Reply { kind: Some(Kind::Outcomes(page)) })) = &mut it.answer
-        {
-            page.endings.retain(|it| it.id != *HIDDEN.lock().unwrap());
-        }
-    };
-    let _balancer = serve_relay(&desk, "balancer.toml", |_| true, hide);
-    let executor = "quorate executor --committee treasury --state state.json --once --from-start";
-    let (code, _) = desk.run(&format!("{executor} -c balancer.toml -- sh -c 'cat >> paid'"));
-    let is_paid = |id: &String| lines(&desk, "paid").iter().any(|it| it.contains(id));
-    let has_passed_it = code == 0 && is_paid(&last) && !is_paid(&hidden);
-    assert!(!has_passed_it, "open bug Z53: the executor passed over it, and told of no gap");
 }
 
 /// The signer's one job is taken until the desk's decision has waited for over half its life.

@@ -215,10 +215,12 @@ fn streams(table: Table) -> Table {
             from_now,
             wait_ms,
             may_lag,
+            nonce,
         } = page;
         let selection = Selection { committee, prefix, proofs, times };
         Request::Outcomes(
-            FeedQuery { shard, selection, after, from_now, wait_ms: wait_ms.0, may_lag }.into(),
+            FeedQuery { shard, selection, after, from_now, wait_ms: wait_ms.0, may_lag, nonce }
+                .into(),
         )
     })
 }
@@ -426,6 +428,8 @@ parameters! {
         #[serde(default)] from_now: bool,
         /// With `after`, any replica may answer from what it has, so `newest` may be behind.
         #[serde(default)] may_lag: bool,
+        /// With one, the node signs the page.
+        nonce: Option<Nonce>,
         #[serde(default)] wait_ms: WaitMs,
     }
     Place { committee: Name, bookmark: Box<Bookmark> }

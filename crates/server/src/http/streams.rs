@@ -267,7 +267,8 @@ impl Feed {
     ) -> BoxFuture<'static, Result<Page, Failure>> {
         let (selection, after) = (self.selection.clone(), self.bookmarks.get(&shard).copied());
         // A page that may lag would give no clearances.
-        let query = FeedQuery { shard, selection, after, from_now, wait_ms, may_lag: false };
+        let query =
+            FeedQuery { shard, selection, after, from_now, wait_ms, ..FeedQuery::default() };
         let (intake, grant, awareness) = (self.intake.clone(), self.grant.clone(), self.awareness);
         let page = async move {
             let mut answer = intake.call(&grant, Ok(Request::Outcomes(query.into()))).await.answer;

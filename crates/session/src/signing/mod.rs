@@ -157,7 +157,7 @@ impl Session {
     async fn bookmark_of_now(&self, committee: Name) -> Result<Bookmark> {
         let selection = Selection { committee: Some(committee), ..Selection::default() };
         let query = FeedQuery { selection, from_now: true, ..FeedQuery::default() };
-        Ok(self.client()?.outcomes(query).await.context(committee)?.bookmark)
+        Ok(self.client()?.unsigned_outcomes(query).await.context(committee)?.bookmark)
     }
 
     /// Signs with each of our keys that has a say in it.

@@ -145,8 +145,7 @@ fn a_generation_that_is_drawn_again_denies_nothing_that_was_too_late_by_then() {
     assert!(matches!(again.submit_open(&ancient.sign(key('a'))), Err(Refusal::TooLate { .. })));
     let gap_after = |shard: &mut Shard, bookmark| {
         let (selection, after) = (Selection::default(), Some(bookmark));
-        let query =
-            FeedQuery { shard: 0, selection, after, from_now: false, wait_ms: 0, may_lag: false };
+        let query = FeedQuery { shard: 0, selection, after, ..FeedQuery::default() };
         let Ok(Reply::Outcomes(page)) = shard.run(Request::Outcomes(Box::new(query))) else {
             panic!("no page")
         };

@@ -69,13 +69,6 @@ impl Network {
         }
         answer
     }
-
-    async fn outcomes(&self, query: FeedQuery) -> Result<Outcomes, Error> {
-        let Reply::Outcomes(page) = self.ask(Request::Outcomes(query.into())).await? else {
-            panic!()
-        };
-        Ok(*page)
-    }
 }
 
 impl Service for &Network {
@@ -134,8 +127,11 @@ impl Service for &Network {
         }
     }
 
-    async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error> {
-        Ok(self.outcomes(query).await?.gap_before())
+    async fn outcomes(&self, query: FeedQuery, _: bool) -> Result<(Outcomes, Vec<Id>), Error> {
+        let Reply::Outcomes(page) = self.ask(Request::Outcomes(query.into())).await? else {
+            panic!()
+        };
+        Ok((*page, Vec::new()))
     }
 
     async fn learn_roster(
@@ -182,7 +178,7 @@ impl<'a> Program<'a> {
         if let Some(page) = self.payer.poll_page(&self.reader, now_ms).await? {
             return Ok(Some(page.certificates.iter().map(|it| it.open.body.id()).collect()));
         }
-        let page = self.reader.service.outcomes(self.query.clone()).await?;
+        let page = self.reader.outcomes(self.query.clone()).await?.0;
         let bookmark = page.bookmark;
         self.payer.handle_page(CheckedPage::of(&self.reader, &self.committees, page, &[]).await?);
         self.query.after = Some(bookmark);

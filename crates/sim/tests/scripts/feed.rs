@@ -49,6 +49,10 @@ fn a_follower_that_is_cut_off_gives_archived_outcomes_and_no_others() {
     let signer = old.endings[0].proof.as_ref().unwrap().receipt.key;
     assert_eq!((old.endings.len(), old.gap), (1, None));
     assert_eq!(signer, script.world.charter.nodes[follower as usize].key);
+    let Request::Outcomes(mut signed) = after(start, true) else { unreachable!() };
+    signed.nonce = Some(Nonce([7; 16]));
+    let signed = page(script.world.call(follower, Request::Outcomes(signed)));
+    assert_eq!((&signed.endings, signed.signature.unwrap().receipt.key), (&old.endings, signer));
     for request in [after(old.bookmark, true), after(start, false)] {
         assert!(matches!(script.world.call(follower, request), Err(Failure::Unknown(_))));
     }

@@ -107,6 +107,7 @@ async fn valid_requests(client: &Client) -> Vec<Request> {
         from_now: false,
         wait_ms: 0,
         may_lag: false,
+        nonce: None,
     };
     let since_founding = Some(Cursor::unhashed(live.generation, 0));
     vec![
