@@ -8,6 +8,7 @@ use quorate_protocol::fleet::SignedOrder;
 use quorate_protocol::{NodeId, ShardId};
 use rand::rngs::SmallRng;
 
+use crate::comparison::Comparison;
 use crate::fetch::Fetches;
 use crate::fleet::Fleet;
 use crate::inheritance::{self, Inheritance};
@@ -30,6 +31,7 @@ pub(crate) struct Context {
     /// See [`Witness::set_spare_logs`](crate::Witness::set_spare_logs).
     pub spare_logs: BTreeMap<ShardId, LogEnd>,
     pub inheritance: Inheritance,
+    pub comparison: Comparison,
     pub peers: Peers,
     pub waves: Waves,
     pub fetches: Fetches,

@@ -7,6 +7,8 @@
 //! with such orders copies nothing of a later sweep until a peer that has one shows that it has them too.
 //! If its peers have witnessed one without them, it keeps them to itself, and stops once most say so.
 //! Its disk is then as it was, so it comes to the same end at every start.
+//!
+//! An empty peer has no sweep to show, so the orders also wait for a [comparison](crate::comparison).
 
 use quorate_protocol::majority::is_majority;
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,6 +59,10 @@ impl Inheritance {
             asked_at: BTreeMap::new(),
             deferred: BTreeMap::new(),
         }
+    }
+
+    pub fn orders(&self) -> &BTreeSet<u64> {
+        &self.orders
     }
 
     pub fn withholds(&self, order: u64) -> bool {

@@ -89,4 +89,7 @@ pub mod since {
 
     /// A rotation may be sealed before it is activated.
     pub const SEALED_ROTATIONS: Level = 8;
+
+    /// A witness compares all its ledgers with the fleet's before it passes on what it has started with.
+    pub const COMPARED_STARTS: Level = 9;
 }

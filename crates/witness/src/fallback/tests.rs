@@ -34,6 +34,7 @@ fn holding(round: u64, records: &[Record]) -> Context {
         announces_marks: false,
         rng: SmallRng::seed_from_u64(0),
         inheritance: Inheritance::of(&fleet, &ledgers),
+        comparison: Default::default(),
         fleet,
         spare_logs: BTreeMap::new(),
         ledgers,

@@ -1,7 +1,7 @@
 //! A disk can hold an order of an abandoned time, and no record of a ledger that tells of that time.
 
 use crate::script::Script;
-use quorate_core::{Stop, timeline};
+use quorate_core::{Data, Stop, timeline};
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
@@ -57,6 +57,47 @@ fn an_abandoned_write_off_stops_only_the_nodes_that_hold_it() {
         script.world.sleep(10_000);
         assert!(all.iter().all(|id| script.world.metrics(*id).is_some_and(|it| it.ready)));
         assert_eq!(script.outcome(shard[0], &item), Ok(Outcome::Approved));
+    }
+}
+
+/// The two start together, and meet nobody else for some seconds. The rest may have had a power cut. A disk from
+/// before the order knows as little as an empty one, and needs no record first.
+#[test]
+fn an_abandoned_write_off_does_not_enter_the_fleet_through_an_empty_disk() {
+    for seed in 0..16 {
+        let (mut script, shard, others) = with_the_shard_down(seed);
+        let (all, pair @ [late, empty]) = (script.others(&[]), [others[4], others[5]]);
+        let copies = script.back_up(&all);
+        script.order(others[0], Order::WriteOff { nodes: shard.clone() }).unwrap();
+        script.world.sleep(3000);
+        let abandoned = script.back_up(&[late]);
+        script.world.drop_frames();
+        script.restore(&copies);
+        let item = script.approved(shard[0]);
+        script.world.sleep(3000);
+
+        script.cut_power(if seed % 2 == 0 { &all } else { &pair });
+        script.world.isolate(&pair);
+        if seed % 4 < 2 {
+            script.world.machine(empty).disk.wipe();
+            script.world.machine(empty).data = Data::Blank;
+        } else {
+            script.restore(&copies[empty as usize..][..1]);
+        }
+        script.restore(&abandoned);
+        script.start(&[empty]);
+        script.world.sleep(10_000);
+        script.world.cuts.clear();
+        script.start(&script.others(&pair));
+        script.world.sleep(20_000);
+        let stopped = Vec::from_iter(all.iter().copied().filter(|id| !script.world.is_up(*id)));
+        assert_eq!(stopped, [late], "seed {seed}");
+
+        timeline::give_up(Arc::new(script.world.machine(late).disk.clone()), &[0], 1).unwrap();
+        script.world.machine(late).stopped.take();
+        script.start(&[late]);
+        script.world.sleep(10_000);
+        assert_eq!(script.outcome(shard[0], &item), Ok(Outcome::Approved), "seed {seed}");
     }
 }
 

@@ -2,6 +2,7 @@
 //! generation sets its ledger apart. Later their disks are mixed.
 
 mod first_minute;
+mod other_shards;
 
 use crate::items::Item;
 use crate::script::Script;

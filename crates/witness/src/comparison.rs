@@ -1,0 +1,316 @@
+//! What a witness starts with may be of another timeline, so it leaves the node only after a *comparison*.
+//!
+//! A copy of the fleet rotates on shard 1, and the original on shard 0. One of the copy's disks then turns up. Its
+//! ledger of shard 1 merely extends everyone else's, and only its other ledger shows where it is from. A receiver
+//! cannot judge that, since an empty or lagging one would pass the records on as its own. So the holder does.
+//!
+//! A ledger is *inherited* while the witness is unsure of it, and it ends where it did at the start. Until the
+//! witness is *cleared*, it gives nobody the records of such a ledger, finds no ceiling that others lack a part of,
+//! and does not become sure with more than the leader has. Nor does it pass on the [orders](crate::inheritance) that
+//! it started with. It compares only once one of those is wanted, so most starts never do.
+//!
+//! The comparison is a roll call, in which a node of another timeline stays silent. The witness is cleared once
+//! everyone agrees whom a [ceiling](crate::poll) would wait for, or else a majority that has been running.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use quorate_planted::planted;
+use quorate_protocol::ledger::Head;
+use quorate_protocol::majority::is_majority;
+use quorate_protocol::{NodeId, ShardId};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::fleet::Fleet;
+use crate::ledger::{Ledgers, Stamp};
+use crate::message::{Ask, Body, Delegation, Offer};
+use crate::relay::overlay::Block;
+use crate::relay::waves::WaveId;
+use crate::tally::Tally;
+use crate::{Error, gossip};
+
+/// A comparison goes on for this long after it began, or after a shard last waited for it.
+const RUN_MS: u64 = 5000;
+/// After a power cut, half the fleet may have a record that the other half wants, and that the shard's next leader will
+/// publish anyway. So a comparison for which no poll waits is put off, by so long for each node of the fleet.
+const DELAY_MS_PER_NODE: RangeInclusive<u64> = 4..=20;
+/// How often a poll says that it waits for a holder's records.
+const REMIND_MS: u64 = 250;
+/// A node that lacks the roster can neither take a wave nor relay it. So these many are asked directly in each try.
+const MOST_GUESTS: usize = 32;
+
+/// What a witness puts to the fleet.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Claims {
+    /// What is witnessed of each ledger.
+    pub witnessed: Vec<Stamp>,
+    /// The inherited orders that give nodes up.
+    pub orders: Vec<u64>,
+}
+
+impl Claims {
+    /// Whether a node with these ledgers and orders knows that the claims are of another timeline.
+    pub fn contradict(&self, ledgers: &Ledgers, fleet: &Fleet) -> Result<bool, Error> {
+        let lacks_an_order = self.orders.iter().any(|id| !fleet.orders().contains_key(id));
+        for (shard, theirs) in ledgers.shards().zip(&self.witnessed) {
+            let has_swept =
+                ledgers.get(shard).witnessed.rank().is_of_later_sweep_than(theirs.rank());
+            if lacks_an_order && has_swept || ledgers.has_passed_by(shard, *theirs)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+struct Run {
+    ask: Arc<Ask>,
+    /// A wave for each roster that is in use, by its version.
+    waves: BTreeMap<u64, WaveId>,
+    invites_at: u64,
+    until: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Comparison {
+    /// Whether the fleet's level has comparisons.
+    pub is_spoken: bool,
+    is_cleared: bool,
+    /// Where each ledger ended at the start.
+    began: Vec<Head>,
+    due_at: Option<u64>,
+    run: Option<Run>,
+    agreed: BTreeSet<NodeId>,
+    /// Those of them that were sure of some shard.
+    running: BTreeSet<NodeId>,
+    /// Those of them that lacked the newest roster.
+    behind: BTreeSet<NodeId>,
+    /// The nodes that an order is about to give up. Its ceiling does not wait for them either.
+    pub given_up: BTreeSet<NodeId>,
+    /// Who has gone without a shard's records after some length, or else without orders.
+    askers: BTreeSet<(NodeId, Option<(ShardId, u64)>)>,
+    /// When a poll of each shard may next remind a holder.
+    reminds_at: BTreeMap<ShardId, u64>,
+}
+
+impl Comparison {
+    pub fn of(ledgers: &Ledgers) -> Self {
+        let began = ledgers.shards().map(|shard| ledgers.get(shard).accepted.head).collect();
+        Self { began, ..Self::default() }
+    }
+
+    pub fn next_deadline(&self) -> Option<u64> {
+        self.run.as_ref().map(|run| run.invites_at.min(run.until)).or(self.due_at)
+    }
+
+    fn is_needed(&self) -> bool {
+        self.is_spoken && !self.is_cleared
+    }
+}
+
+/// Whether this witness is sure of some shard, and so in a fleet that runs.
+pub(crate) fn is_running(ledgers: &Ledgers) -> bool {
+    ledgers.unsure().len() < ledgers.shards().len()
+}
+
+fn is_in_doubt(cx: &Context, shard: ShardId) -> bool {
+    let ledger = cx.ledgers.get(shard);
+    cx.comparison.is_needed()
+        && !ledger.is_sure()
+        && ledger.accepted.head == cx.comparison.began[shard as usize]
+        && ledger.accepted.head != Head::EMPTY
+        && !planted!("timelines-each-ledger-counts-alone")
+}
+
+/// Whether the local copy must wait for a comparison before it counts against one that ends at `other`.
+pub(crate) fn holds_back(cx: &mut Context, shard: ShardId, other: Head) -> bool {
+    let waits = is_in_doubt(cx, shard) && other != cx.ledgers.get(shard).accepted.head;
+    if waits {
+        demand(cx, true);
+    }
+    waits
+}
+
+/// The answer to a fetch. Without its records it still shows where the two copies part.
+pub(crate) fn piece(
+    cx: &mut Context,
+    to: NodeId,
+    shard: ShardId,
+    fleet_shard: ShardId,
+    after: u64,
+) -> Result<Offer, Error> {
+    let mut offer = cx.ledgers.offer(shard, after)?;
+    // Without the roster a node is silent in every status, and no operator could tell whom the fleet waits for.
+    let needs_roster = shard == fleet_shard
+        && cx.comparison.behind.contains(&to)
+        && is_most(cx, cx.fleet.newest().version(), &cx.comparison.agreed);
+    if is_in_doubt(cx, shard) && !offer.records.is_empty() && !needs_roster {
+        offer.records.clear();
+        cx.comparison.askers.insert((to, Some((shard, after))));
+        demand(cx, false);
+    }
+    Ok(offer)
+}
+
+/// Tells a holder that a poll here waits for its records.
+pub(crate) fn await_records(cx: &mut Context, holder: NodeId, shard: ShardId) {
+    let due = cx.comparison.reminds_at.entry(shard).or_default();
+    if cx.comparison.is_spoken && cx.now >= *due {
+        *due = cx.now + REMIND_MS;
+        cx.peers.send(holder, Body::Awaited { shard });
+    }
+}
+
+pub(crate) fn handle_awaited(cx: &mut Context, shard: ShardId) {
+    if is_in_doubt(cx, shard) {
+        demand(cx, true);
+    }
+}
+
+/// Whether a peer must go without this order for now.
+pub(crate) fn withholds(cx: &mut Context, to: NodeId, order: u64) -> bool {
+    let waits = cx.comparison.is_needed()
+        && cx.inheritance.orders().contains(&order)
+        && !is_running(&cx.ledgers)
+        && !planted!("timelines-order-needs-no-comparison");
+    if waits {
+        cx.comparison.askers.insert((to, None));
+        demand(cx, false);
+    }
+    waits
+}
+
+fn demand(cx: &mut Context, is_urgent: bool) {
+    let own = &mut cx.comparison;
+    match &mut own.run {
+        Some(run) if is_urgent => run.until = cx.now + RUN_MS * cx.peers.stretch,
+        Some(_) => {}
+        None if is_urgent => own.due_at = Some(cx.now),
+        None => {
+            let (least, most, nodes) =
+                (DELAY_MS_PER_NODE.start(), DELAY_MS_PER_NODE.end(), cx.peers.fleet_size);
+            let mut wait = || cx.rng.random_range(least * nodes..=most * nodes);
+            own.due_at = own.due_at.or_else(|| Some(cx.now + wait()));
+        }
+    }
+}
+
+/// Notes who has answered as a guest, and knows only an older roster.
+pub(crate) fn handle_report(cx: &mut Context, from: NodeId, wave: WaveId, tally: &Tally) {
+    let own = &mut cx.comparison;
+    let is_own = own.run.as_ref().is_some_and(|run| run.waves.values().any(|it| *it == wave));
+    if is_own && tally.starts.contains_key(&from) && tally.roster < cx.fleet.newest().version() {
+        own.behind.insert(from);
+    }
+}
+
+/// Says whether the witness has just been cleared.
+pub(crate) fn advance(cx: &mut Context) -> Result<bool, Error> {
+    if cx.comparison.due_at.take_if(|at| *at <= cx.now).is_some() && is_wanted(cx) {
+        let witnessed = cx.ledgers.shards().map(|it| cx.ledgers.get(it).witnessed).collect();
+        let orders = cx.inheritance.orders().iter().copied().collect();
+        cx.comparison.run = Some(Run {
+            ask: Arc::new(Ask::Compare(Claims { witnessed, orders })),
+            waves: BTreeMap::new(),
+            invites_at: cx.now + cx.peers.backoff(0),
+            until: cx.now + (RUN_MS + cx.peers.backoff(0)) * cx.peers.stretch,
+        });
+    }
+    let Some(mut run) = cx.comparison.run.take() else { return Ok(false) };
+    for roster in rosters_in_use(cx) {
+        let Some(overlay) = cx.fleet.overlay(roster) else { continue };
+        let launch = || cx.waves.launch(cx.now, &mut cx.peers, (roster, overlay), run.ask.clone());
+        let wave = *run.waves.entry(roster).or_insert_with(launch);
+        take_answers(cx, wave)?;
+    }
+    let missing = missing(cx);
+    let has_most = |roster: &u64| is_most(cx, *roster, &cx.comparison.running);
+    cx.comparison.is_cleared = run.waves.keys().any(has_most)
+        || missing.is_empty() && is_most(cx, cx.fleet.newest().version(), &cx.comparison.agreed);
+    if cx.comparison.is_cleared {
+        for (node, want) in std::mem::take(&mut cx.comparison.askers) {
+            let body = match want {
+                Some((shard, after)) => Body::Offer(cx.ledgers.offer(shard, after)?.into()),
+                None => gossip::inventory(cx, false),
+            };
+            cx.peers.send(node, body);
+        }
+    }
+    if cx.comparison.is_cleared || cx.now >= run.until {
+        run.waves.into_values().for_each(|wave| cx.waves.release(wave));
+        return Ok(cx.comparison.is_cleared);
+    }
+    if cx.now >= run.invites_at {
+        run.invites_at = cx.now + cx.peers.backoff(0);
+        invite(cx, &run, missing);
+    }
+    cx.comparison.run = Some(run);
+    Ok(false)
+}
+
+/// A demand may have waited until the witness had copied something newer, or had become sure.
+fn is_wanted(cx: &Context) -> bool {
+    cx.ledgers.unsure().iter().any(|shard| is_in_doubt(cx, *shard))
+        || !cx.inheritance.orders().is_empty() && !is_running(&cx.ledgers)
+}
+
+fn rosters_in_use(cx: &Context) -> BTreeSet<u64> {
+    let ledgers = cx.ledgers.shards().map(|shard| cx.ledgers.get(shard));
+    let witnessing = ledgers.flat_map(|it| it.rosters_up_to(it.accepted.head.length));
+    witnessing.chain([cx.fleet.newest().version()]).collect()
+}
+
+/// Only the higher of two copies can tell that they conflict. If this one does, it cannot tell whose answer that was.
+fn take_answers(cx: &mut Context, wave: WaveId) -> Result<(), Error> {
+    let (tally, own) = (cx.waves.tally(wave), &mut cx.comparison);
+    for (shard, finding) in &tally.findings {
+        for stamp in &finding.witnessed {
+            if cx.ledgers.has_passed_by(*shard, *stamp)? {
+                return Ok(());
+            }
+        }
+    }
+    own.agreed.extend(tally.starts.keys());
+    own.running.extend(tally.starts.keys().filter(|node| !tally.blank.contains(node)));
+    // It counts once it is cleared, and may be needed for a majority.
+    own.running.insert(cx.peers.me);
+    Ok(())
+}
+
+/// The nodes of the newest roster that have yet to agree, and that every ceiling would wait for.
+fn missing(cx: &Context) -> Vec<NodeId> {
+    let mut spared = cx.fleet.written_off() | &cx.comparison.given_up;
+    for shard in cx.ledgers.shards() {
+        spared.extend(cx.ledgers.get(shard).excused_throughout());
+    }
+    let nodes = cx.fleet.newest().nodes().iter().map(|node| node.id);
+    nodes.filter(|it| !spared.contains(it) && !cx.comparison.agreed.contains(it)).collect()
+}
+
+fn is_most(cx: &Context, roster: u64, nodes: &BTreeSet<NodeId>) -> bool {
+    cx.fleet.roster(roster).is_some_and(|roster| {
+        let counts = |id: &NodeId| nodes.contains(id) && !cx.fleet.written_off().contains(id);
+        is_majority(roster.nodes().iter().filter(|it| counts(&it.id)).count(), roster.nodes().len())
+    })
+}
+
+/// Asks some nodes as guests of the founding roster, which every node knows.
+fn invite(cx: &mut Context, run: &Run, nodes: Vec<NodeId>) {
+    let Some(&wave) = run.waves.get(&cx.fleet.newest().version()) else { return };
+    for node in nodes.into_iter().choose_multiple(&mut cx.rng, MOST_GUESTS) {
+        let delegation = Delegation {
+            ticket: cx.peers.ticket(wave),
+            name: wave,
+            roster: 0,
+            block: Block::EMPTY,
+            lifetime: cx.peers.backoff(0),
+            climbs: false,
+            ask: run.ask.clone(),
+        };
+        cx.peers.send(node, Body::Delegation(delegation));
+    }
+}
