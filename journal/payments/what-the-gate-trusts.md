@@ -85,7 +85,7 @@ The extra reads shifted the ids in the hostile chain's story, and so found two f
 
 ## What is left
 
-- Two gates with one key as a member each pay a reference. That ends when the key moves into the token.
+- Two gates with one key as a member each paid a reference, until [that key moved into the token](bugs/z5-two-gates-pay-twice.md).
 - A reference that was paid, and that the record and the fleet have both forgotten, is paid again if anyone opens it despite `unknown`. A second reader, a model, added that a stop of that second decision gets a `never`, which is false of the reference. To the new record the reference is new, and any restart in the fleet's past may have been a rollback. So the only cure is that such a record never vouches again, for any reference. We did not take it, since whoever can open the reference can also get it paid. The voucher names its decision, and the manual has a backend compare that.
 - The shard's time is the later of two clocks while one replica of three is down. If that one is fast, approvals that await funds end early with a true `never`.
 - A stop that the gate never saw is lost with a restore, together with its decision. A backend may then open that reference again.

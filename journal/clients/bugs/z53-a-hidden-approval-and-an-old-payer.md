@@ -24,7 +24,7 @@
 
 While writing it we found that a reader chose its shards by an unsigned count, so a balancer could hide a whole shard. Each page now signs that count. Of an outcome, the page signs only whether it is an approval, so that a reader can verify a page with an outcome that is new to it.
 
-A model that did not write the design attacked it on paper. A balancer can still strip a proof or forge a refusal, which is told as a gap. It cannot pass a committee off as a stranger's, since that takes a node's receipt.
+A model that did not write the design attacked it on paper. A balancer can still strip a proof or forge a refusal, which is told as a gap. It cannot pass a committee off as a stranger's, since that takes a node's receipt. With another tenant's token it can still narrow a new reader's feed, which is [Y209](y209-a-narrower-token-hides-a-committee.md).
 
 **Cost.** Nothing is added to a decision's way. A node that is asked for a page signs once, on its core's thread, and hashes about 90 bytes for each outcome on it. On a debug build and a busy machine, a page of 256 outcomes with no proofs took a node 1,350, 1,230 and 1,164 µs of CPU unsigned, and 1,353, 1,402 and 1,303 µs signed. Readers need upgraded nodes: with three nodes of 0.10.0 the executor exited with 6 and said so, and with one of them upgraded it paid all.
 

@@ -35,4 +35,4 @@ A cloned token is still a second gate with the same key. It has the same account
 
 **Tests.** `two_gates_cannot_be_one_member_and_so_do_not_both_pay_one_reference` in [`identity.rs`](../../../crates/quorate/tests/vaults/identity.rs) replaces the expected failure, whose second gate can no longer be set up. [`formats.rs`](../../../crates/quorate/tests/vaults/formats.rs) takes the record of 0.10.0 through the rotation, and [`tokens.rs`](../../../crates/quorate/tests/vaults/tokens.rs) kills `key --new` at each write. The tester's script exits with 0 once its rig makes the key in the token. Every other script that sets up a gate needs that change too.
 
-**Cost.** The token signs three times for each transfer, where it signed once, and nodes check a vote of P-256. `measure/gate.py` ran on debug builds at a load of 80 to 140 on 32 cores, so it says little. With 100 vaults, side by side, the old gate gave 220, 209 and 170 transfers a second, and the new one 92, 260 and 178. With 200 vaults the new one gave 252, 175 and 248.
+**Cost.** The token signs three times for each transfer, where it signed once, and nodes check a vote of P-256. `measure/gate.py` ran on debug builds at a load of 80 to 140 on 32 cores, so it says little. With 100 vaults, side by side, the old gate gave 220, 209 and 170 transfers a second, and the new one 92, 260 and 178. With 200 vaults the new one gave 252, 175 and 248. Time on the CPU is steadier: for 1,000 transfers the old gate took 1.79 s and the new one 2.09 s, at 277 and 238 a second. We did not find out why one run gave 92, and measured no release build.

@@ -2,6 +2,7 @@
 
 use crate::backup::connect;
 use crate::desk::{Desk, ONE_NODE, treasury};
+use crate::executor::until;
 use crate::new_values::{Rpc, serve_before_node};
 use futures_util::{StreamExt, stream, stream::BoxStream};
 use quorate_api::pb::{self, quorate_client::QuorateClient, quorate_server::Quorate};
@@ -154,4 +155,55 @@ fn an_open_that_was_called_refused_never_runs_though_a_balancer_repeated_its_str
         client.history(committee, None, 100).await.unwrap()
     });
     assert_eq!(history.decisions, [], "it opened after it was refused");
+}
+
+/// Puts a token that may read only `vault` in place of its client's.
+struct Narrowing(QuorateClient<Channel>);
+
+#[tonic::async_trait]
+impl Quorate for Narrowing {
+    type ExchangeStream = BoxStream<'static, Result<pb::ResponseBatch, Status>>;
+    type InboxStream = BoxStream<'static, Result<pb::NoticeBatch, Status>>;
+
+    async fn call(&self, _: Request<pb::Request>) -> Result<Response<pb::Response>, Status> {
+        Err(Status::unimplemented("the client sends only batches"))
+    }
+
+    async fn exchange(&self, call: Request<Streaming<pb::RequestBatch>>) -> Rpc<pb::ResponseBatch> {
+        let mut call = call.map(|it| it.filter_map(|batch| std::future::ready(batch.ok())));
+        call.metadata_mut().insert("authorization", "Bearer few-0123456789abcdef".parse().unwrap());
+        Ok(self.0.clone().exchange(call).await?.into_inner().boxed().into())
+    }
+
+    async fn inbox(&self, _: Request<pb::InboxQuery>) -> Rpc<pb::NoticeBatch> {
+        Err(Status::unimplemented("nobody follows one"))
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug Y209: ")]
+fn a_balancer_hides_no_committee_from_the_feed_with_a_narrower_token() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found vault alice.pub --threshold 1");
+    let hidden = desk.id("quorate decision open treasury rent --approve -k alice.key -k bob.key");
+    let credential =
+        |name, read| format!("[{name}]\ntokens = ['{name}-0123456789abcdef']\nread = ['{read}']\n");
+    desk.write("who.toml", credential("all", "*") + &credential("few", "vault"));
+    let (node, who) = (desk.cluster().node(0).unwrap(), desk.path("who.toml"));
+    let (config, who, pid) = (node.config.display(), who.display(), node.pid.unwrap());
+    desk.ok(&format!(
+        "sed -i \"1i credentials_file = '{who}'\" '{config}' && kill -HUP {pid}
+         sed -i \"1i token = 'all-0123456789abcdef'\" net/cluster.toml"
+    ));
+    until("it reloads", || {
+        desk.ok(&format!("curl -si {}/v1/network", node.http)).contains(" 401 ")
+    });
+    let _balancer = serve_before_node(&desk, "balancer.toml", Narrowing);
+    let pay = |state, file| {
+        let options = format!("--state {state}.db --once --from-start -c {file}");
+        let (code, _) = desk.run(&format!("quorate executor {options} -- sh -c 'cat >> {state}'"));
+        (code, desk.run(&format!("grep {hidden} {state}")).0 == 0)
+    };
+    assert_eq!(pay("direct", "net/cluster.toml"), (0, true));
+    assert!(pay("balanced", "balancer.toml") != (0, false), "open bug Y209: it has passed over it");
 }
