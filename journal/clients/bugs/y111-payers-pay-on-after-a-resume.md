@@ -23,3 +23,4 @@ The executor also starts nothing of a shard whose feed has told of a loss. And a
 **What is left.** Payments can start for a second or two after the resume, as after a freeze, or up to 11 s on a slow link. A freeze that was lost with no outcome that the payer had read leaves no trace in its bookmark.
 
 **Tests.** `a_payer_pays_nothing_that_a_resumed_fleet_has_lost` in [`payer.rs`](../../../crates/sim/tests/clearance/payer.rs) now lets the payer's clock run through the ten seconds of the resume. [`resumes.rs`](../../../crates/quorate/tests/users/executor/restores/resumes.rs) has the executor, with a reader and without. The planted bug is `payer-believes-its-generation`.
+The testers' three scripts, under QEMU, exit with 0. The executor that was working through a backlog exited one second after the resume.

@@ -244,6 +244,10 @@ fn trouble(health: &Health, shard: &ShardHealth) -> String {
         }
         ShardState::Electing if !shard.leaving.is_empty() => "no leader in the roster yet",
         ShardState::Electing => "electing a leader",
+        // A node whose other ledgers have forked keeps this one to itself.
+        ShardState::AwaitingWitnesses if !health.forks.is_empty() => {
+            "WAITING for witnesses, perhaps until you choose a timeline"
+        }
         ShardState::AwaitingWitnesses => {
             "WAITING for a majority of the fleet to witness a new leader"
         }
