@@ -72,15 +72,18 @@ impl Load {
 
     /// The load of `heir`, once it has taken `share` percent of this node's work.
     ///
-    /// It errs high, so that a shard does not wander. What is stolen stays behind. But a leader asks for a core
-    /// more often than a follower, and so queues about twice as long on the same machine. And a heavy shard waits
-    /// behind its own packets and syncs, and would anywhere. So it is the light ones that leave a crowded machine.
+    /// It errs high, so that a shard does not wander. A leader asks for a core more often than a follower, and so
+    /// waits about twice as long on the same machine. A heavy shard also waits behind its own packets and syncs,
+    /// and would anywhere. So the light ones leave a crowded machine, and only theft drives out a heavy one.
     fn passed_to(self, heir: Self, share: u32) -> Self {
         let part = |of: u8| (u32::from(of) * share.min(100)).div_ceil(100) as u8;
-        let (running, queueing) = (part(self.running), self.waiting.saturating_sub(self.stolen));
-        let own = part(queueing).min(if running <= LIGHT_RUNNING { running } else { u8::MAX });
-        let added = own.saturating_add(heir.waiting.min(queueing));
-        Self::new(heir.running.saturating_add(running), heir.waiting.saturating_add(added))
+        let (running, waiting) =
+            (part(self.running), part(self.waiting.saturating_sub(self.stolen)));
+        let waiting = if running <= LIGHT_RUNNING { waiting.min(running) } else { waiting };
+        Self::new(
+            heir.running.saturating_add(running),
+            heir.waiting.saturating_mul(2).saturating_add(waiting),
+        )
     }
 
     /// The demand on the busier of the two after such a move, if the move is worth making.
@@ -90,11 +93,9 @@ impl Load {
         (self.is_pressed() && there + LEAST_GAIN <= here && left < here).then_some(there.max(left))
     }
 
-    /// Whether `heir` would be pressed after such a move, and more than this node is. Its waiting counts
-    /// twice at least, so that no shard returns to a node that it would soon leave again.
+    /// Whether `heir` would be pressed after such a move, and more than this node is.
     pub(crate) fn would_overload(self, heir: Self, share: u32) -> bool {
         let there = self.passed_to(heir, share);
-        let there = Self { waiting: there.waiting.max(heir.waiting.saturating_mul(2)), ..there };
         there.is_pressed() && there.demand() > self.demand()
     }
 }
@@ -115,13 +116,16 @@ mod tests {
     #[test]
     fn a_heavy_shard_leaves_a_machine_whose_time_is_stolen_but_not_for_another_such() {
         let robbed = Load { running: 25, waiting: 55, stolen: 45 };
-        assert_eq!(robbed.relieved_by(Load::new(8, 15), 100), Some(68));
+        assert_eq!(robbed.relieved_by(Load::new(8, 12), 100), Some(67));
         assert_eq!(robbed.relieved_by(Load::new(8, 45), 100), None);
     }
 
     #[test]
-    fn a_follower_that_queues_half_as_long_is_on_no_better_machine() {
-        assert_eq!(Load::new(3, 52).relieved_by(Load::new(1, 24), 100), None);
+    fn a_follower_that_waits_half_as_long_is_on_no_better_machine() {
+        for stolen in [0, 52] {
+            let leader = Load { running: 3, waiting: 52, stolen };
+            assert_eq!(leader.relieved_by(Load::new(1, 24), 100), None);
+        }
     }
 
     #[test]

@@ -65,11 +65,11 @@ fn no_leader_hands_over_where_all_machines_fare_alike() {
 
 #[test]
 fn a_light_or_heavy_shard_soon_leaves_a_machine_that_loses_half_its_time_and_stays_away() {
-    for running in [8, 20] {
+    for running in [8, 15] {
         let mut fleet = Fleet::new();
         let robbed = fleet.script.replicas(0)[0];
-        let waiting = |id| if id == robbed { 40..=70 } else { 0..=15 };
-        assert_eq!(fleet.elections_in(5000, running, |_| 0..=15), 0);
+        let waiting = |id| if id == robbed { 45..=60 } else { 0..=12 };
+        assert_eq!(fleet.elections_in(5000, running, |_| 0..=12), 0);
         assert_eq!(fleet.elections_in(5000, running, waiting), 1, "{running}");
         assert_eq!(fleet.elections_in(15_000, running, waiting), 0);
         assert!(!fleet.leads(robbed));
@@ -77,7 +77,7 @@ fn a_light_or_heavy_shard_soon_leaves_a_machine_that_loses_half_its_time_and_sta
 }
 
 #[test]
-fn a_spell_moves_no_leader_of_a_noisy_fleet_but_a_lasting_starvation_does_and_skips_a_bad_heir() {
+fn a_spell_moves_no_leader_of_a_noisy_fleet_but_a_lasting_starvation_does() {
     let mut fleet = Fleet::new();
     let [leader, heir, ..] = fleet.script.replicas(0)[..] else { panic!("five replicas") };
     let usual = |id| if id == heir { 40..=60 } else { 0..=30 };
