@@ -36,7 +36,7 @@ const HUNG_MS: u64 = 100;
 const LONGEST_STEP_MS: u64 = 25;
 /// With fewer requests a second than this, a node builds no backlog, and has time to be sure.
 const BUSY_RATE: u32 = 150;
-/// Beside busy peers, a node is starved once it has seemed so at this many ticks in a row.
+/// Beside busy peers, or with little to do, a node is starved once it has seemed so at this many ticks in a row.
 const STARVED_TICKS: u32 = 20;
 
 /// How a node stands beside its peers.
@@ -46,7 +46,7 @@ pub struct Comparison {
     pub round_trip_ms: u64,
     /// The longest that a sync and a round trip may take, to go by theirs.
     pub sound_delay_ms: Option<u64>,
-    /// It is denied CPU that it needs, and they have not been of late.
+    /// It is denied CPU, of which it needs much, and they have not been of late.
     pub is_denied_cpu: bool,
     /// It is denied much more than they are.
     pub may_be_denied_cpu: bool,

@@ -14,6 +14,8 @@ const STARVED_DEMAND: u32 = 80;
 const LASTING_GAP: u8 = 50;
 /// A shard that keeps the loop running for more than this may itself be what crowds the machine.
 const LIGHT_RUNNING: u8 = 10;
+/// A loop that usually runs for less than this soon works off a stall, so it has time to be sure that it starves.
+const HASTY_RUNNING: u8 = 25;
 /// What a move must save, since it pauses the shard's writes and starts with cold tables.
 const LEAST_GAIN: u32 = 10;
 
@@ -63,6 +65,11 @@ impl Load {
     pub fn is_starved(self, worst_waiting: u8) -> bool {
         self.demand() >= STARVED_DEMAND
             && self.waiting >= worst_waiting.saturating_mul(3).saturating_add(PRESSED_WAITING)
+    }
+
+    /// Whether a node whose lasting load this is would soon have a long backlog, if it starved.
+    pub fn cannot_wait(self) -> bool {
+        self.running >= HASTY_RUNNING
     }
 
     /// Like `is_starved`, by a narrower gap, which busy peers leave room for. It proves nothing unless it lasts.

@@ -93,11 +93,22 @@ fn a_spell_moves_no_leader_of_a_noisy_fleet_but_a_lasting_starvation_does() {
 fn a_starved_node_passes_over_an_heir_that_is_pressed_and_serves_again_once_it_is_fed() {
     let mut fleet = Fleet::new();
     let [leader, heir, ..] = fleet.script.replicas(0)[..] else { panic!("five replicas") };
-    let usual = |id| if id == heir { 50..=50 } else { 0..=0 };
+    let usual = |id| if id == heir { 35..=35 } else { 0..=0 };
     let starving = |id| if id == leader { 95..=95 } else { usual(id) };
-    assert_eq!(fleet.elections_in(2000, 5, usual) + fleet.elections_in(400, 5, starving), 1);
+    assert_eq!(fleet.elections_in(2000, 45, usual) + fleet.elections_in(400, 5, starving), 1);
     assert!(!fleet.leads(heir) && fleet.script.world.metrics(leader).unwrap().starved);
     fleet.elections_in(1000, 5, usual);
     let metrics = fleet.script.world.metrics(leader).unwrap();
     assert!(metrics.slow && !metrics.starved);
+}
+
+/// Thirty nodes that share four cores stall each other like this whenever they all have work at once.
+#[test]
+fn a_leader_with_little_to_do_sits_out_a_stall_on_a_quiet_fleet_but_not_a_starvation() {
+    let mut fleet = Fleet::new();
+    let leader = fleet.script.replicas(0)[0];
+    let starving = |id| if id == leader { 90..=90 } else { 0..=5 };
+    assert_eq!(fleet.elections_in(3000, 10, |_| 0..=5) + fleet.elections_in(400, 10, starving), 0);
+    assert_eq!(fleet.elections_in(3000, 10, |_| 0..=5), 0);
+    assert_eq!(fleet.elections_in(3000, 10, starving), 1);
 }
