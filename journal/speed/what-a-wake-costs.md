@@ -44,6 +44,16 @@ A node's wait for a core is still summed over 100 ms, and one that stretches its
 
 A loop that stands still is found after 2.5 to 3 s, as before. After a pause of the whole process that ends just before a look, the loop now has half a second to step, where it had two and a half.
 
+### After the second run
+
+With these changes and fewer waves, the 2,750 witnesses took 32 cores on quieter hosts, and each woke 142 times a second. Its counts and its profile showed three more things. None of the three was timed on real processes.
+
+| Change | What it gains by itself |
+|---|---|
+| **A relayed call brings its own ping to a quiet hop.** A hop has no answer of its own, so the witness pinged it 100 ms later. That was 4.5 pings and pongs a second for each witness, on noisy and quiet hosts alike, and nearly as many as twice its relayed calls | Thirty relayed reads cause 6 such messages, where they caused 200. Each hop saves one frame and two wakes. By calculation that is 1.3 cores. A dead hop is suspected as soon as before |
+| **A dozing node without replicas computes its status when a survey comes,** and not twice a second. The status is so also newer | The round trips in it alone were 2.6% of the loops' time outside the kernel |
+| **A reading of the load is compared with the peers' only if it could show starvation.** Each of about 20 readings a second had sorted all the peers four times | Part of the 4.6% that went on collecting lists. It changes no verdict |
+
 ## A follower
 
 The 200 followers wrote 88 times a second, for 62 batches. An entry is stable at once only if all five replicas accept it. If the slowest missed the next beat, that beat's question for clocks told two followers of the commit.
@@ -81,7 +91,6 @@ These were priced by the profile, and not built.
 | Idea | At most |
 |---|---|
 | Frames go straight to their links, and not through the switchboard's task | 1.3% of the loop |
-| The status is computed when a survey comes, and not at each tick | 1.6% |
 | A node without replicas ticks once a second | 0.6 cores of 3,000 nodes. A loop that was a second late would then call itself paused |
 | The loop writes the witness's store itself | Two wakes a write. A slow disk would then hold up the relay |
 
@@ -95,4 +104,5 @@ A write sleeps seven times, for [its two syncs](../storage/bugs/b11-one-bad-sect
 
 - **That followers beat, and so woke for nothing.** They did on the crowded machine, where leaders kept changing. None of the 200 did at full size.
 - **That most of a witness's time was the kernel's.** Of the loops' 42 cores, 30 were outside it.
+- **That the witnesses' pings came from slow disks.** Their number was the same on quiet hosts.
 - **That the disk thread only wrote.** In one run, by subtraction, nearly half of its time was the scrubber's.

@@ -84,3 +84,36 @@ fn the_witnesses_of_a_large_fleet_read_their_stores_back_less_often_and_not_toge
     };
     assert_eq!([passes(5), passes(192)], [[3].into(), [1, 2].into()]);
 }
+
+#[test]
+fn a_relayed_read_wakes_no_hop_for_a_ping_of_its_own() {
+    let mut script = Script::new(Scenario::calm(100, 5, 1));
+    let replicas = script.replicas(0);
+    let witnesses = script.others(&replicas);
+    let pings = |script: &Script| -> u64 {
+        let sent = script.world.ids().map(|id| script.world.metrics(id).unwrap().sent);
+        sent.filter_map(|it| Some(it.get("witness-ping")?.messages)).sum()
+    };
+    script.world.sleep(3000);
+    let before = pings(&script);
+    for witness in &witnesses[..30] {
+        script.read(*witness);
+        script.world.sleep(700);
+    }
+    println!("{} pings and pongs", pings(&script) - before);
+    assert!(pings(&script) - before < 30);
+}
+
+#[test]
+fn a_dozing_witness_tells_a_survey_how_it_is_now() {
+    let (mut script, replicas) = fleet(1);
+    let [asked, other] = script.others(&replicas)[..2] else { unreachable!() };
+    script.world.sleep(20_000);
+    for node in [asked, other] {
+        script.world.machine(node).disk.set_capacity(0);
+    }
+    script.world.sleep(1000);
+    let reports = script.fleet(asked).reports;
+    let low = reports.iter().filter(|it| it.disk_low).map(|it| it.node);
+    assert_eq!(BTreeSet::from_iter(low), [asked, other].into());
+}
