@@ -109,3 +109,48 @@ fn a_large_fleet_whose_waves_are_slow_takes_fewer_turns() {
     let syncs = world.traffic.syncs / 1152;
     assert!(syncs <= 38, "{syncs} syncs");
 }
+
+/// The storm asks for more than twice what the machines can do. A replica would wait for as long as its machine is busy.
+#[test]
+fn a_storm_on_crowded_machines_waits_at_the_collector_and_not_on_them() {
+    let (nodes, per_machine) = (1152, 30);
+    let mut world = World::founded(1, nodes, SHARDS);
+    (0..SHARDS).for_each(|shard| _ = world.seal(shard));
+    world.tick_ms = 4;
+    world.run(5000);
+    (world.bytes_per_ms, world.hosts_per_machine) = (Some(25_000), per_machine);
+    let mut waits = Vec::new();
+    for ms in 0.. {
+        if ms < 1000 && ms % 2 == 0 {
+            let shard = world.rng.random_range(0..SHARDS);
+            rotate(&mut world, shard);
+        } else if ms >= 1000 && world.shards.iter().all(|it| it.is_at_rest()) {
+            println!("it took {ms} ms");
+            break;
+        }
+        assert!(ms < 4000, "with no window it takes 3,330 ms");
+        world.run(1);
+        let machines = world.hosts.iter().step_by(per_machine);
+        waits.extend(machines.map(|it| it.paused_until.saturating_sub(world.now)));
+    }
+    waits.sort_unstable();
+    let p99 = waits[waits.len() * 99 / 100];
+    println!("a machine's backlog has a p99 of {p99} ms");
+    assert!(p99 < 220, "with no window it is 315 ms");
+}
+
+/// A try lasts 400 ms here. The least window lets one wave through in each turn, so the last waits for several tries.
+#[test]
+fn an_origin_does_not_try_again_while_its_wave_is_queued() {
+    let mut world = World::new(1, 100, SHARDS);
+    world.always_storms = true;
+    let mut world = world.found();
+    world.run(5000);
+    (world.tick_ms, world.bytes_per_ms) = (8, Some(1_000_000));
+    (0..2 * SHARDS).for_each(|nth| rotate(&mut world, nth % SHARDS));
+    let took_ms =
+        world.expect_within(10_000, "the storm", |it| it.shards.iter().all(|it| it.is_at_rest()));
+    let [waves, _] = world.sent["wave-accept"];
+    println!("{waves} messages in {took_ms} ms");
+    assert!(took_ms > 1000 && waves <= u64::from(SHARDS) * 100);
+}

@@ -72,6 +72,8 @@ pub struct World {
     pub sent: BTreeMap<&'static str, [u64; 2]>,
     /// A host does nothing else while it sends or takes bytes at this rate.
     pub bytes_per_ms: Option<u64>,
+    /// So many hosts in a row share that rate, and all stand still for each other's bytes.
+    pub hosts_per_machine: usize,
     /// The share of packets that are lost, and of those that are repeated much later.
     pub noise: f64,
     /// How long a host gathers inputs before it polls.
@@ -107,6 +109,7 @@ impl World {
             traffic: Traffic::default(),
             sent: BTreeMap::new(),
             bytes_per_ms: None,
+            hosts_per_machine: 1,
             noise: 0.0,
             tick_ms: 0,
             sync_ms: |_| 2,
@@ -406,8 +409,11 @@ impl World {
         let (host, rate) = (&mut self.hosts[node as usize], self.bytes_per_ms);
         let bytes = std::mem::take(&mut host.unpaid_bytes);
         if let Some(rate) = rate {
-            host.paused_until = host.paused_until.max(self.now) + bytes / rate;
             host.unpaid_bytes = bytes % rate;
+            let first = node as usize - node as usize % self.hosts_per_machine;
+            for host in self.hosts.iter_mut().skip(first).take(self.hosts_per_machine) {
+                host.paused_until = host.paused_until.max(self.now) + bytes / rate;
+            }
         }
     }
 
