@@ -76,7 +76,8 @@ The test `lateness.rs` adds elections and fallback reads, on 200 nodes. Its wors
 ## What a link costs a witness
 
 A witness checks no signature. It decodes the link, which hashes its epoch, encodes it once for the ledger's hash and once for the disk, and hashes each key for its index.
-In a profile of 40 real witnesses in a storm, all that with the copies was about a tenth of the time, or roughly 10 µs for a link. The rest was wakes, system calls and the steps around small messages. So we left it alone.
+In the stacks of twelve real witnesses, storing took about 19 µs for each link, of which the index took 7 and the hash 6, and decoding took 12. **A first estimate of 10 µs in all was wrong:** it came from a flat profile by leaf.
+No part is over a quarter, so we left it alone. On the 100 shared machines a witness spent about 190 ms in user space on the storm, which is five times those figures. That is not explained, since that run's profile missed the storm. Cold caches and first touches of memory are guesses.
 
 By calculation, a link of that workload has 0.9 KB of signatures, which nothing can shorten, and 0.2 KB of hashes and terms. To send only what an epoch changes, with seats in place of the approvers' keys, would save under half of its bytes. Each witness would then read the parent link from its disk. That is not built.
 
@@ -102,6 +103,36 @@ These are 200 seals in two seconds, in memory. A cell has a node's packets and s
 | 1,152, 20, 16 ms | 147; 43; 622 | 133; 35; 686 |
 | 2,400, 50, 24 ms | 185; 46; 549 | 148; 30; 533 |
 
+## A window at the collector
+
+The second run on 100 machines had all of the above. It sent 9.7 GB in waves, in place of 38.3, and 992 rotations were sealed. The rotations' p99 fell from 12.1 s to 5.1, and the writes' from 14.1 to 3.6.
+But the machines were still full for five and a half seconds, at about 11 core-seconds each, and the replicas' batches queued for 3 s behind the witnesses. Two seconds of such a storm are simply more than those machines can do in two seconds. So it must wait somewhere else.
+
+| Option | Verdict |
+|---|---|
+| A lower priority for nodes with no replica | Not built. A process cannot take its priority back without privileges, and any node may be given a replica |
+| Each witness rests when it has waited for a core | Not built. Its pongs and the marks would be late too |
+| Each leader limits its own gates | Not built. A leader cannot know how many others are storming |
+| A fixed rate at the collector | Not built. It would be tuned to one kind of machine |
+| **The collector keeps a window of links on their way** | Chosen (`relay/window.rs`). A majority's answer frees the room, so the fleet sets the rate |
+
+The window applies from 1,152 nodes on. It needed three more rules. The collector repeats its word while a wave is queued, or the origin would try again down its own tree. A storm's credit counts links, since its waves become few. And nodes leave out gossip for up to five seconds, which would spread the queued links from their replicas.
+
+These are 1,152 witnesses in memory, with 50 shards and 1,000 links in two seconds. Each 30 share 25 MB/s, which makes the storm about as long as the real one. A machine's backlog is what a replica there would wait for at each hop.
+
+| Window, in links of 2 KB | The storm takes, s | Backlog in ms: median; p90; p99 | KB for each node |
+|---|---:|---|---:|
+| None | 7.2 | 32; 420; 803 | 2,247 |
+| 64 | 7.0 | 16; 129; 328 | 2,161 |
+| 32 | 7.2 | 8; 58; 142 | 2,120 |
+| 16 | 8.3 | 3; 26; 56 | 2,109 |
+
+We took 51 of those links, which is about 32 of the workload's. With lines sixteen times as quick, a window of 64 cost a storm of 500 links no time at all.
+
+**The first window could hold a wave for good.** The witnesses' seeds found it. Readers had written back under an old ballot and given up, those waves had each held the window for half a second, and the collector's word kept the live leader from trying again. A repeated link now takes no room, and no wave waits over eight seconds.
+
+Leaving out gossip in every storm, with no window, saved 4% of the bytes and no time. So it is only for fleets that have the window.
+
 ## Costs
 
 - The collector has a connection to each leader, where it had only its 26 neighbours, and it sends each leader its reports. That is 50 more connections for 50 shards, and 600 for 600. A leader's first wave after a quiet minute pays for a call.
@@ -109,3 +140,4 @@ These are 200 seals in two seconds, in memory. A cell has a node's packets and s
 - A node that missed a wave, and whose relay did not, fetches the link when the wave is repeated. That is one more round trip.
 - While the fleet is out of reach, a routine rotation that passes now leaves its committee under the old epoch for up to ten seconds. That used to hold only for rotations from the first half second.
 - During an upgrade, a new node that an old one hands a climbing wave becomes its collector. Waves are then gathered less well.
+- From 1,152 nodes on, a storm passes at most about 32 links in the time of one wave. That is some 650 a second on quiet machines, and by calculation 150 across regions. A shard's freezes and expiries wait behind its own queued links, for up to eight seconds at each gate.
