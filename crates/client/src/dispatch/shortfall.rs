@@ -48,7 +48,11 @@ impl Shortfall {
 
     /// Whether an open that has found no room is given up.
     pub fn refuses(&mut self) -> bool {
-        self.period.has_refused |= self.behind >= LASTING;
+        self.period.has_refused |= self.lasts();
+        self.lasts()
+    }
+
+    pub fn lasts(&self) -> bool {
         self.behind >= LASTING
     }
 
