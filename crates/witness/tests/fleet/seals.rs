@@ -104,6 +104,18 @@ fn a_calm_rotation_takes_two_waves_with_a_seal_or_without() {
     }
 }
 
+/// The record that begins sealing is a change too, and is active before the link is.
+#[test]
+fn the_first_seal_of_a_ledger_has_no_wave_for_its_mark_either() {
+    let mut world = World::founded(1, 5, 1);
+    world.rotate_and_wait(0);
+    world.run(10_000);
+    world.bytes_per_ms = Some(u64::MAX);
+    let head = world.seal(0);
+    await_showing(&mut world, head);
+    assert!(world.sent.contains_key("wave-announce") && !world.sent.contains_key("wave-mark"));
+}
+
 #[test]
 fn a_seal_is_activated_before_its_announcement_only_on_quick_disks() {
     let disks: [fn(&mut _) -> u64; 2] = [|_| 50, |_| 200];
