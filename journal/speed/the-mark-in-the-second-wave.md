@@ -40,6 +40,18 @@ On five nodes the activation's commit takes longer than the second wave, so less
 
 **Real processes gave no figure.** The shared machine had a load of over 100, and in nine runs at a tenth of the peak the generator was 4 to 18 s late.
 
+## On 100 machines, marks still had waves of their own
+
+With this change and others, the peak's rotations had a median of 104 ms and a p99 of 168, where they had had 188 and 453. The hosts were quieter too, and a write took 29 ms in place of 46. So what a rotation takes beyond a write went from 142 ms to 75.
+
+But that run had 82 waves of marks for 89 seals. **Our guesses were wrong:** that the replicas' witnesses were late with their word, and that starved leaders took calm for a storm. A trace of 30 and 70 real nodes showed the mark in the announcement for most seals, and these exceptions:
+
+| A wave of its own | Now |
+|---|---|
+| A shard's first seal had two. The record that begins sealing sent its mark at once, which kept the announcement from carrying the link's. In so short a run, about a third of the seals are first ones | No mark leaves while an announcement waits for one |
+| Each new leader sends one, and that run had 33 elections | It stays |
+| An activation that is not [rare](what-a-calm-rotation-waits-for.md#the-changes) waits for the beat | It stays |
+
 ## The cost
 
 Another model attacked the design on paper, and found no wrong answer. It found this cost, which stays.
