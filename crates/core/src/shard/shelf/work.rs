@@ -12,15 +12,8 @@ use quorate_shelf::{Error, List, PackRef, Shelf};
 use quorate_store::{Snapshot, Supply, Want};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 pub(super) const READ_BYTES: usize = 1 << 20;
-/// A pack's entries lie all over the log, and reading them at full speed holds up the log's syncs. So a job reads
-/// this much at a time, and then rests for so many times as long as that took.
-const GENTLE_BYTES: usize = 128 << 10;
-const RESTS_PER_READ: u32 = 3;
-/// It is gentle for no longer than this, so that the shelf keeps up on a slow disk too.
-const GENTLE_FOR: Duration = Duration::from_secs(1);
 
 pub(crate) struct ShelfJob {
     pub(super) group: Group,
@@ -114,15 +107,8 @@ pub(super) fn read_entries(
     most_bytes: usize,
 ) -> Option<Vec<Bytes>> {
     let ((mut next, last), mut entries, mut bytes) = (wanted.into_inner(), Vec::new(), 0);
-    let (gentle_until, mut took) = (Instant::now() + GENTLE_FOR, Duration::ZERO);
     while next <= last && bytes < most_bytes {
-        let left = gentle_until.saturating_duration_since(Instant::now());
-        std::thread::sleep(left.min(took * RESTS_PER_READ));
-        let (began, most) =
-            (Instant::now(), if left.is_zero() { READ_BYTES } else { GENTLE_BYTES });
-        let read = log.read_among(next..last + 1, most).ok().filter(|it| !it.is_empty())?;
-        took = began.elapsed();
-        for entry in read {
+        for entry in log.read_among(next..last + 1, READ_BYTES).ok().filter(|it| !it.is_empty())? {
             if bytes < most_bytes {
                 (next, bytes) = (next + 1, bytes + entry.len());
                 entries.push(entry);
