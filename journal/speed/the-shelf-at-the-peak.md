@@ -1,6 +1,6 @@
 # The shelf at the peak
 
-> Opens stalled because outcomes left memory by a timer, before the index had them. They now stay until it has them, and an open's p99 with a shelf is 66 ms, not 17 s. The shelf's own threads take 4% of the CPU, which is near their limit. The whole cost is 9 to 12%, and a vote's p99 is 20 ms longer, so both goals are still missed.
+> Opens stalled because outcomes left memory by a timer, before the index had them. They now stay until it has them, and an open's p99 with a shelf is 66 ms, not 17 s. The shelf's own threads take 4% of the CPU, which is near their limit. The whole cost is 9 to 12%, and a vote's p99 is 20 ms longer, so both goals were missed. [With the looks of level 9](#measured-again-at-level-9), a shelf adds 8 to 15% to the CPU, and under a fifth to the p99.
 
 ## The problem
 
@@ -78,3 +78,32 @@ With signers and no shelf, it had taken 23 s of a run's CPU. We profiled that lo
 - We first suspected that lookups waited for the shelf's threads, or for a lock. They share neither.
 - We expected the stores' syncs on the nodes' disk to be what slowed the log. Moving the stores to memory changed a vote's p99 by 2 ms.
 - We expected copies and page faults to be much of the shelf's CPU. Together they were an eighth of the packing threads', beside a fifth for the hash.
+
+## Measured again at level 9
+
+K78 still listed the 17 s, and [each replica now reads every pack once more](../storage/bugs/z31-nodes-dropped-what-both-stores-had-lost.md) before it drops its entries. The goal has become at most half as much again on the p99. These are three rounds of the same command, with the stores in memory, in shuffled order on a quiet machine of 32 cores. Waits are in ms.
+
+| The nodes' data | Shelf | An open's p99 | A vote's | Commits over 20 ms, % | CPU, s |
+|---|---|---|---|---|---|
+| On the disk | None | 42, 42, 165 | 33, 34, 153 | 0.7, 0.3, 1.9 | 195, 200, 198 |
+| | As it is | 48, 47, 47 | 39, 39, 38 | 2.8, 2.1, 1.9 | 223, 223, 214 |
+| | The log is read gently | 44, 49, 41 | 35, 40, 33 | 0.6, 1.0, 0.2 | 227, 228, 221 |
+| In memory | None | 36, 36, 37 | 28, 27, 28 | 0.0, 0.3, 0.1 | 200, 199, 200 |
+| | As it is | 36, 38, 40 | 28, 30, 31 | 0.0, 0.1, 0.2 | 212, 214, 221 |
+| | With no looks | 76, 38, 36 | 69, 30, 28 | 12.7, 0.1, 0.1 | 249, 211, 200 |
+
+**The goal is met:** a shelf adds 5 or 6 ms to the p99 of opens and votes. The looks add nothing to it that these runs can show, and about 4 s to the shelf's threads. We did not trace the 165 and the 76. Most of the late commits come from reading the log back, since they go when that is spread out, or when there is no disk.
+
+The gentle reading took 128 KiB at a time, and rested three times as long as each read took, for a job's first second. It is in "Try reading a pack's entries from the log gently". We took it out, since it gains about 3 ms and would give the core a clock and a sleep.
+
+An earlier series ran on a host that withheld about 330 s of CPU from each round, against 4 s above. Its controls spread too far to judge by, but it is the reason to try that commit again if a fleet's disk is near its limit. It had a fixed order, and its gentle reading no limit of a second.
+
+| An open's p99 on the noisy host | Runs |
+|---|---|
+| On the disk, with no shelf, or with one that made next to no packs | 365, 545, 45, 111, 268, 124 |
+| With a shelf | 1,720, 200, 274 |
+| And read gently | 47, 44, 94 |
+| In memory, with no shelf | 37, 48, 48 |
+| With a shelf | 105, 58, 83 |
+
+So on such a host a shelf can still double the p99. The shelf that made next to no packs had a window of an hour. By reading, a leader judges a pack full by the size of the last pack's entries, and those of an idle start are tiny.

@@ -25,7 +25,7 @@ These are the fluid model's cases, of 81, that refuse anything of a tenfold surg
 
 A memory gained little, so the chosen rule has none. It is the fourth row with the sixth's second number.
 
-**Tests.** `stolen_time_refuses_nothing_of_a_surge_that_the_node_can_carry` and `nor_does_it_hide_an_overload` in [`overload.rs`](../../../crates/flow/tests/overload.rs), and `nothing_is_shed_for_one_long_wait` in [`threads.rs`](../../../crates/server/tests/front/threads.rs). `opens_are_shed_for_the_votes_that_wait_on_another_front` had asserted that one sample sheds. It now lets the other front see the backlog six times.
+**Tests.** `stolen_time_refuses_nothing_of_a_surge_that_the_node_can_carry` and `nor_does_it_hide_an_overload` in [`overload.rs`](../../../crates/flow/tests/overload.rs), and `nothing_is_shed_for_one_long_wait` in [`threads.rs`](../../../crates/server/tests/front/threads.rs). `opens_are_shed_for_the_votes_that_wait_on_another_front` had asserted that one sample sheds. It now lets the other front see the backlog six times, and a second model checked that change.
 
 **Cost.** A true overload on a machine that loses 30% begins with waits of 0.8 s in the model, and not 0.3. Where nothing is stolen, the fixed limits apply up to 0.3 s later.
 

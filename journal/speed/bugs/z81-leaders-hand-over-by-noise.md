@@ -24,6 +24,6 @@
 
 **Fix.** A leader is judged by as much of its load as has lasted, and its fellows by their recent worst. [The decision](../lasting-loads.md) has the rules and the runs. [K80](k80-stolen-time-sheds-a-calm-load.md) is the other half, about the opens.
 
-**Tests.** The four in [`noise.rs`](../../../crates/sim/tests/scripts/noise.rs). The first had been expected to fail.
+**Tests.** The five in [`noise.rs`](../../../crates/sim/tests/scripts/noise.rs). The first had been expected to fail. The tester's script now passes, with 4, 4 and 5 elections. Two older tests changed with the rule. A crowded node's test allows three seconds and not one, which a second model checked. A starved node's test now gives it a busy loop before it starves.
 
-**Cost.** A crowded node gives up a shard after about two seconds, where it took under one. A busy shard goes home 10 to 30 s after its preferred leader has room again. Beside fellows that have lately waited for a quarter of their time, even for a moment, a node that truly starves needs two seconds to say so, and not a tenth. Each node keeps 32 bytes more for each peer. No frame changes.
+**Cost.** A crowded node gives up a shard after two or three seconds, where it took under one. A busy shard goes home 10 to 30 s after its preferred leader has room again. With little to do, or beside fellows that have lately waited for a quarter of their time, even for a moment, a node that truly starves needs two seconds to say so, and not a tenth. Each node keeps 32 bytes more for each peer. No frame changes.
