@@ -77,6 +77,13 @@ These are simulated, with journeys of up to 2 ms. Each cell has a follower's syn
 
 **The price** is up to a round trip for a write of a light shard that lacks a follower.
 
+## Five nodes
+
+Each of the 22 files of `workloads/` ran against `6d96dea4` and `bfb5c89f` at the same time, for at most 16 s and at up to 3,000 decisions a second. No run had a violation.
+The new build's nodes took 0.82 to 1.14 times the old one's cores, with a median of 1.00. The six highest ran four times more, and gave 0.68 to 1.41, with a median of 1.04.
+
+**That shows no difference, and could not show one under about 15%.** The machine had up to twelve runnable threads for each core, and most of the repeated runs fell far behind their load. Whether a file costs more is still to be measured on a quiet machine, by `measure/compare.py`.
+
 ## Tried, and not kept
 
 | Try | Result | Why not |
