@@ -23,7 +23,7 @@ That showed in 4 runs of 4. With 39 nodes and a zone that fell silent, the wait 
 
 **Test.** `a_question_passes_a_dead_leading_zone_in_a_time_that_does_not_grow_with_it` in the simulator's [`regions.rs`](../../../crates/sim/tests/scripts/regions.rs). The zone falls silent. The first list, at that very instant, takes 1.6 s among 30 nodes and 2.3 s among 300. Later ones at other nodes take up to 0.9 s, and a restart up to 1.7 s. The seeds draw leading zones already.
 
-On real processes, the first script's longest wait fell from 44 s to 0.2 s. It kills the zone, so connections are refused.
+On real processes, the first script's longest wait fell from 44 s to 0.2 and 0.4 s, in two runs. It kills the zone, so connections are refused. With 150 nodes and a zone that fell silent, it was 1.7 s.
 
 **Cost.** A silent zone still costs each hop one timeout of 400 ms, and there is one more hop for each eightfold of the zone. So by calculation 3,000 nodes take about 3 s at worst.
 One dead node in the first zone sends its neighbours' questions by another zone, and two of those hops each wait for it once. If it is the first node of that zone, the next zone's first node becomes a second reader and collector until it is back.

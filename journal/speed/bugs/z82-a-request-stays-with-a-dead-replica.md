@@ -21,7 +21,7 @@ The tester's prototype had no such proviso, and waited 2.3, 1.4 and 1.6 s, besid
 
 **Tests.** In the dispatcher's [`tests.rs`](../../../crates/client/src/dispatch/tests.rs): `a_small_request_leaves_a_silent_node_however_often_it_has_moved`, which also checks the doubt, and `a_client_that_hears_nobody_sends_no_more_copies_until_a_node_answers_its_greeting`. In [`vigil.rs`](../../../crates/client/src/dispatch/vigil.rs): `an_idle_stream_forgets_a_stall_but_not_its_distance`.
 
-The first script now passes. With each of four zones dead in turn, the longest waits were 1.8, 1.6, 2.0 and 1.9 s, on a saturated machine.
+The first script now passes. With each of four zones dead in turn, the longest waits were 1.8, 1.6, 2.0 and 1.9 s, on a saturated machine. With scouts they were 1.5, 1.8, 1.5 and 1.8 s.
 
 **The same mistake elsewhere.** The Python and TypeScript clients have no limit on moves. They had [another](../../clients/bugs/y197-the-next-node-was-on-the-dead-machine.md).
 
