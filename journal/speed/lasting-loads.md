@@ -68,4 +68,4 @@ The first row is void. The others agree with the tester that the elections were 
 - Equal theft still makes four or five elections in 15 s, where none would do. A follower of a shard with little traffic seldom wants a core, so we think that it sees too little of its host's theft. It would have to measure while it sleeps.
 - The detours on [small machines](crowding.md) were not measured again.
 - On 3,000 nodes one new leader of the hot committee turned opens away for slow commits, while it queued for a core behind its neighbours. None was refused for good.
-- What a handover costs its clients was not traced. On 3,000 nodes the heir was elected 6 to 75 ms after it began.
+- What a handover costs its clients was not traced. On 3,000 nodes the heirs whose logs we read were elected within 100 ms.
