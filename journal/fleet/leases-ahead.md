@@ -37,11 +37,31 @@ Another model attacked the design on paper, and found no broken promise. It foun
 
 **A dozing shard missed its moments.** It hears its followers' clocks twice a second, so its time was up to 500 ms behind, and an expiry waited 113 ms in the test. A shard now stays awake for the last three seconds before a deadline.
 
-**Gossip spreads a lease while it is being gathered.** Among 80 simulated nodes, of which 12 led, a witness synced 27 times for 16 moments. Dozing nodes gossip at multiples of 500 ms, which there met every second moment. That shrinks with the share of nodes that lead, and I left it.
+**The store doubled the syncs.** It adds an empty batch 300 ms after its last write, so that a bad last batch never holds data. With a write every 750 ms, a witness synced 24 to 27 times for 16 moments. I first blamed gossip, and made the test's fleet larger, which changed little. The times of the syncs then showed the cause. A witness's store now waits a second.
+
+## What it gains
+
+The first rows are simulated: 12 shards each expire a decision every second for 12 s, and the figure is that of the median node with no replica.
+
+| Build | Nodes | Syncs in 12 s |
+|---|---:|---:|
+| Leases ahead and gathered, and dozing shards kept awake | 80 | 27 |
+| The same | 200 | 24 |
+| With the empty batch after a second | 100 | **16,** which is the limit |
+
+On real processes, the tester's script has 70 nodes and 50 shards, with their data in memory. Both builds ran once, at the same time on a crowded machine, which merges syncs. The tester had measured 15 to 17 on a quieter one.
+
+| Build | Expiries a second | Syncs a second |
+|---|---:|---:|
+| Before | 27.9 | 7.1 |
+| After | 23.5 | 2.9 |
+
+That is above 1.33 because 50 of those 70 nodes lead, and a leader's witness stores its own lease before the gathering does. By reading, gossip then spreads some early too. I did not count those two apart.
 
 ## The price
 
 - A restart now interrupts a decision in its last second on small and quiet shards too. The promise always allowed that, but their leases had been 50 to 400 ms or none. The history checker allowed 50 ms for each shard, and now allows the promised second at any size.
 - A lone expiry costs its shard two or three ticks, where it cost one, and a decision that ends in its last second costs one or two where it cost none. They share the fleet's syncs. At the peak each node handles about 40 small waves a second in place of 18, in 1.33 packets.
 - An approval within a lease waits for the first mark of its term. So if a shard takes a lease, changes its leader and loses the fleet's majority, all within a second, an approval in that second waits for the fleet. Busy shards always had that case. A term takes no lease until its first mark is witnessed.
+- A witness's last batch now lacks an empty one behind it for up to a second, and not 300 ms. That matters only if the batch is spoilt and its twin is lost too.
 - Across regions, a fleet of over 64 nodes needs more than 250 ms for a gathered lease. Its expiries then wait for the rest, which by calculation is up to 190 ms longer than before for those just after a moment, and shorter for the others.

@@ -1,6 +1,6 @@
 # Z84: after a power cut, 3,000 nodes are ready only after 17 s
 
-> Open. A booting witness sleeps between passes for a millisecond per ten nodes. That explains about 6 s.
+> Mended in part. Two pauses of a boot went by the fleet's size alone, and now go by a node's starvation too. The rest is the time in which the slowest machine opens its data.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
 
@@ -17,6 +17,32 @@
 | A rest of 20 ms, and longer only when starved | 1.2, 1.2, 1.3 |
 | Quicker retries, which failed | 5.8, 5.9, 5.6 |
 
-The short rest must still let 3,000 nodes boot on one machine, which was not tried.
+## What the real boot showed
 
-**Test.** There is none, since it takes thousands of nodes or an instrumented build.
+The logs of a second such run, which took 17.3 s, split it in two. The last process started after 4.2 s, but **the last node had opened its data only after 9.5 s.** Half had done so after 2 s. The slowest machines lost 56 to 58% of their cores to their hosts, and a start makes over 50 syncs in a row.
+A sweep after a power cut needs every node, so nothing can end before that. The waves then took another 8 s.
+
+## The pauses
+
+I played it on 3,000 witnesses in memory, with six shards, syncs of 2 to 30 ms, and machines that start within 3 s. Calls to a machine that is down are refused, as 94% of the failed ones were in the real run. CPU is free there. Packets are one node's, from the first start.
+
+| Rest between passes, ms | Gap between meetings, ms | From the last start, s | Packets |
+|---:|---:|---:|---:|
+| 300 | Up to 1,000 | 6.5 | 281 |
+| 0 | Up to 1,000 | 1.7 | 443 |
+| 19 | Up to 1,000 | 1.6; 1.7 | 424; 434 |
+| 19 | 188 | 0.6; 0.6 | 449; 448 |
+| 19 | 94 | 0.5; 0.5 | 591; 568 |
+| 19 | 94, and a first round trip of 100 | 0.5; 0.8 | 663; 688 |
+
+The second pause was not known. Each start must be met by half of the fleet, and a relay leaves a gap between two such waves. That gap was at least the expected round trip, which begins at a second, and a start could wait it out at each level.
+
+**The guess of a lost try was wrong where calls are refused.** A wave stays parked, and reaches a late node as soon as that greets its neighbours. Where the model dropped packets to a machine that was down, it took 6 s even with no rest. A real link keeps its frames until its call fails, and then reports that, so I left the retries alone.
+
+**Fix.** Among 3,000 nodes a witness rests for 37 ms, and meetings are 190 to 250 ms apart. Both grow with the node's own starvation, up to what they were. A node still expects its peers to rest as long as before, since they may be starved though it is not. The attack on paper found that.
+
+**Cost.** A node that is not starved sends about 60% more packets while it waits for the last machines. On one machine nothing got clearly worse, as [Y183](y183-a-founding-takes-two-gates.md) shows.
+
+**Test.** `a_large_fleet_with_cores_to_spare_serves_soon_after_its_last_start` in [`boot.rs`](../../../crates/witness/tests/fleet/boot.rs).
+
+**What stands in the way of 5 s.** On those machines the slowest node took 5 s from its start to open its data. I did not shorten that, since each of its syncs guards against a way in which a disk can lie. That whole boot also took 1,800 core-seconds, which are 4.5 s of all 400 cores.
