@@ -58,10 +58,15 @@ On real processes, the tester's script has 70 nodes and 50 shards, with their da
 
 That is above 1.33 because 50 of those 70 nodes lead, and a leader's witness stores its own lease before the gathering does. By reading, gossip then spreads some early too. I did not count those two apart.
 
+**On 3,000 real nodes, only the peak with its rotations was run.** A witness synced 9.6 times a second, where it had synced 16, and the nodes with no replica took 32 cores, where they had taken 56. That build had other work on speed too. About 7.6 waves a second were gates and announcements, which leaves about 2 syncs for the leases.
+Some of those gates were probably the first marks of new terms, since there was an election every second. Such a mark is still awaited by its expiry, and takes a wave of its own.
+
+Each shard's lease is still a message of its own within the shared packet, 17 a second at each node. By an estimate from the fleet in memory, merging them would save about 3% of a witness's loop, so I did not add a message for that.
+
 ## The price
 
 - A restart now interrupts a decision in its last second on small and quiet shards too. The promise always allowed that, but their leases had been 50 to 400 ms or none. The history checker allowed 50 ms for each shard, and now allows the promised second at any size.
-- A lone expiry costs its shard two or three ticks, where it cost one, and a decision that ends in its last second costs one or two where it cost none. They share the fleet's syncs. At the peak each node handles about 40 small waves a second in place of 18, in 1.33 packets.
+- A lone expiry costs its shard two or three ticks, where it cost one, and a decision that ends in its last second costs one or two where it cost none. They share the fleet's syncs. At the peak each node handles about as many of these waves as before, but many come in one packet.
 - An approval within a lease waits for the first mark of its term. So if a shard takes a lease, changes its leader and loses the fleet's majority, all within a second, an approval in that second waits for the fleet. Busy shards always had that case. A term takes no lease until its first mark is witnessed.
 - A witness's last batch now lacks an empty one behind it for up to a second, and not 300 ms. That matters only if the batch is spoilt and its twin is lost too.
 - Across regions, a fleet of over 64 nodes needs more than 250 ms for a gathered lease. Its expiries then wait for the rest, which by calculation is up to 190 ms longer than before for those just after a moment, and shorter for the others.

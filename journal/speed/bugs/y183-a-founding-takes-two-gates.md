@@ -20,7 +20,7 @@ By then the nodes are ready, and a node that is ready no longer rests or lets it
 
 **Fix.** A new shard logs it in the entry that founds the shard, so it passes the same gate. That needs no level.
 
-AFTER
+Among 300 nodes, each then sent 259 gates and announcements, where it had sent 435. That is one run of each, and the builds differ in other changes too.
 
 **Cost.** None.
 

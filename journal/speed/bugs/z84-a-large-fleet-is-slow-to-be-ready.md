@@ -45,4 +45,17 @@ The second pause was not known. Each start must be met by half of the fleet, and
 
 **Test.** `a_large_fleet_with_cores_to_spare_serves_soon_after_its_last_start` in [`boot.rs`](../../../crates/witness/tests/fleet/boot.rs).
 
-**What stands in the way of 5 s.** On those machines the slowest node took 5 s from its start to open its data. I did not shorten that, since each of its syncs guards against a way in which a disk can lie. That whole boot also took 1,800 core-seconds, which are 4.5 s of all 400 cores.
+## On 100 machines
+
+Each column is one run. The second had other work on speed too, and hosts that stole about half as much. Times are seconds from the order to start.
+
+| | Before | After |
+|---|---:|---:|
+| A first boot: the last start, and all ready | 2.9; 10.0 | 2.9; 6.5 |
+| After a power cut: the last start | 4.2 | 2.9 |
+| The last node has opened its data | 9.5 | 8.0 |
+| All are ready | 17.6 | 11.0 |
+| From the last opening to that | **8** | **3** |
+
+**The goal of 5 s from the last start is missed, at 8.1.** What stands in the way is the opening of the data. It took 3 to 6 s on the 14 slowest nodes, and the fleet's cores were over half idle for two seconds while all waited for the last.
+Until then they had been about 90% busy, mostly with the handshakes and waves of the nodes that were already up. So those probably slow the others' opening. I did not profile an opening at that size. A boot takes 1,650 to 1,800 core-seconds in all, which is over 4 s of all 400 cores.
