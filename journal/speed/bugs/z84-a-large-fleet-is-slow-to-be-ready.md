@@ -57,5 +57,5 @@ Each column is one run. The second had other work on speed too, and hosts that s
 | All are ready | 17.6 | 11.0 |
 | From the last opening to that | **8** | **3** |
 
-**The goal of 5 s from the last start is missed, at 8.1.** What stands in the way is the opening of the data. It took 3 to 6 s on the 14 slowest nodes, and the fleet's cores were over half idle for two seconds while all waited for the last.
+**The goal of 5 s from the last start is missed, at 8.1.** What stands in the way is the opening of the data. It took 3 to 6 s on the 14 slowest nodes. By their numbers, all 20 that took over 4 s hold a replica, and so have a log to read. And the fleet's cores were over half idle for two seconds while all waited for the last.
 Until then they had been about 90% busy, mostly with the handshakes and waves of the nodes that were already up. So those probably slow the others' opening. I did not profile an opening at that size. A boot takes 1,650 to 1,800 core-seconds in all, which is over 4 s of all 400 cores.
