@@ -37,6 +37,8 @@ impl Script {
 
         self.await_standing(stray, None);
         assert!(self.world.replica(stray, 0).is_none());
+        // The copy is made by the write that drops the replica, which may still be under way.
+        self.world.sleep(10);
         let files = self.world.machine(stray).disk.files();
         assert!(files.iter().any(|(path, _)| path.contains("aside")));
         assert_eq!(self.certify(stray, &item), Ok(Outcome::Approved));
