@@ -246,9 +246,11 @@ fn a_fleet_whose_committee_has_lost_its_keys_and_its_chain_is_restored_to_serve(
 fn damage_is_found_and_a_second_backup_copies_only_what_is_new() {
     let desk = treasury(ONE_NODE);
     approve(&desk, "");
-    desk.json("quorate fleet backup --out backup");
-    let again = desk.json("quorate fleet backup --out backup");
-    assert!(again["new_bytes"].as_u64() < again["bytes"].as_u64(), "{again}");
+    let back_up = || desk.json("quorate fleet backup --out backup");
+    let first = back_up();
+    assert_eq!(first["new_bytes"], first["bytes"]);
+    // Each store is a single file, to which the node adds a few batches after the last request.
+    assert!((0..30).any(|_| back_up()["new_bytes"] == 0), "every backup copies something");
     remove_carol(&desk, "treasury");
     desk.exits(3, "quorate committee prove treasury.json", "was not restored");
     desk.cluster().down().unwrap();
