@@ -104,12 +104,26 @@ fn lanes_take_turns_at_one_rotating_committee() {
     });
 }
 
+/// The bench keeps to its schedule, so after a stall two pile-ups of one run would name the same epoch. Each
+/// therefore has a run of its own, which goes on from the epoch that the last one left.
 #[test]
 fn each_pile_up_has_one_winner() {
     in_turn(&HEAVY, |dir| {
-        let report = clean(dir, "@pileup.toml --nodes 5 --scale 0.2");
-        let each = json!({"rounds": 3, "executed": 1, "stale": 39, "rejected": 0, "expired": 0, "refused": 0});
-        assert_eq!(report["rounds"], json!([each]));
+        let _cluster = Cluster(dir);
+        succeed(dir, "cluster up --dir net --nodes 5");
+        let text = std::fs::read_to_string(format!("{WORKLOADS}/pileup.toml")).unwrap();
+        let mut workload: toml::Table = text.parse().unwrap();
+        let storms = workload["storms"].as_array().unwrap().clone();
+        for (nth, mut storm) in storms.iter().cloned().enumerate() {
+            storm[0] = storms[0][0].clone();
+            workload["storms"] = vec![storm].into();
+            std::fs::write(dir.join("one.toml"), workload.to_string()).unwrap();
+            let run = "one.toml --cluster net/cluster.toml --scale 0.2 --duration 7 --ttl 120";
+            let report = clean(dir, &format!("{run} --history h{nth}"));
+            let one = json!({"rounds": 1, "executed": 1, "stale": 39, "rejected": 0, "expired": 0, "refused": 0});
+            assert_eq!(report["rounds"], json!([one]), "pile-up {nth}");
+        }
+        succeed(dir, "check h0 h1 h2");
     });
 }
 

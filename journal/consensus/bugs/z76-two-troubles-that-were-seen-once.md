@@ -1,6 +1,6 @@
 # Z76: two troubles that were each seen once
 
-> Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second is most likely a stall that the test does not allow for.
+> Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second was most likely a stall, which the test now allows for.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
 
@@ -9,7 +9,7 @@
 
 **Cause.** It is not known. The replica may only have been behind, and the tester's own carrier of packets may have had a part.
 
-**Cures.** None has been tried.
+**Cures.** None has been tried for the first. The second is below.
 
 **Test.** There is none, since neither has been repeated.
 
@@ -25,4 +25,12 @@ The test passed 120 runs on four shared cores at loads of 30 to 110, and 12 runs
 
 No run had a violation or an unanswered request. The pile-ups begin 5 s apart, so by reading a stall makes two of them name one epoch, and then only one has a winner. The run that first failed took 28.8 s for a workload of 20, which fits such a stall, but its message is lost.
 
-So the test asserts a speed, and can fail again. It is unchanged. One as strict needs a bench that begins a pile-up only once the last has ended, and gives its proposals a life that no stall outlasts.
+So the test asserted a speed.
+
+## The test that replaces it
+
+A pile-up must begin only once the last has ended, and its proposals need a life that outlasts a stall. We first meant to have the bench hold a storm back until the one before had ended. But `newcomers.toml` overlaps its storms on purpose, and a generator that waits for the system no longer offers the load that it was given.
+
+So the bench is unchanged. The test gives each of the three pile-ups a run of its own on one cluster, with lives of two minutes. Each run goes on from the epoch that the last one left, and must end with one proposal executed and 39 stale. The checker then judges the three histories together.
+
+We made those runs by hand, and paused all nodes for 6 or 12 s in each, between 3.5 and 6 s after its start. All 21 pile-ups had one winner and 39 stale proposals, with no violation. The test takes about 30 s. A stall of a minute can still fail it, since a request has that long to be submitted.
