@@ -23,12 +23,18 @@ pub(super) struct Window(BTreeMap<WaveId, (usize, u64)>);
 
 impl Window {
     /// Whether the wave may set out now, in which case it takes its part of `room`. A lone link always may, so a shard
-    /// that has no part in a storm does not queue behind it.
+    /// that has no part in a storm does not queue behind it. So does a new leader's first gate, since its shard serves
+    /// nothing until that has passed.
     pub fn admits(&mut self, now: u64, (id, born): (WaveId, u64), ask: &Ask, room: usize) -> bool {
         let size = link_sizes(ask).sum();
         self.0.retain(|_, (_, until)| now < *until);
         let has_room = self.0.values().map(|(size, _)| size).sum::<usize>() < room;
-        let is_admitted = has_room || link_sizes(ask).count() <= 1 || now >= born + LONGEST_WAIT_MS;
+        let is_first_gate =
+            matches!(ask, Ask::Accept(it) if it.witnessed.ballot < it.accepted.ballot);
+        let is_admitted = has_room
+            || is_first_gate
+            || link_sizes(ask).count() <= 1
+            || now >= born + LONGEST_WAIT_MS;
         if is_admitted && size > 0 {
             self.0.insert(id, (size, now + LONGEST_HOLD_MS));
         }

@@ -154,3 +154,23 @@ fn an_origin_does_not_try_again_while_its_wave_is_queued() {
     println!("{waves} messages in {took_ms} ms");
     assert!(took_ms > 1000 && waves <= u64::from(SHARDS) * 100);
 }
+
+/// Y190. A shard serves nothing until its new leader's first gate has passed, and that carries the links that were queued.
+#[test]
+fn a_new_leader_does_not_queue_behind_a_storm() {
+    let mut world = World::new(1, 100, SHARDS);
+    world.always_storms = true;
+    let mut world = world.found();
+    world.run(5000);
+    (world.tick_ms, world.bytes_per_ms) = (8, Some(1_000_000));
+    (0..2 * SHARDS).for_each(|nth| rotate(&mut world, 1 + nth % (SHARDS - 1)));
+    world.run(50);
+    (0..3).for_each(|_| rotate(&mut world, 0));
+    let old = world.shards[0].leader;
+    let heir = *world.founding.planned(0).iter().find(|it| Some(**it) != old).unwrap();
+    world.elect(0, heir);
+    let took_ms = world.expect_within(10_000, "the failover", |it| it.shards[0].is_at_rest());
+    let queued = world.shards.iter().filter(|it| !it.is_at_rest()).count();
+    println!("it took {took_ms} ms, and {queued} shards still wait");
+    assert!(queued >= SHARDS as usize / 2);
+}
