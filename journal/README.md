@@ -93,6 +93,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 - [Why a copy wins over an original that has only taken decisions](consensus/a-copy-that-wins.md): The rest of V31 leaves the same disks as a shard that is rolled back twice, which must need no operator. The spacing of a busy shard's hashes (M13) has a lower bound too.
 - [A founding names its generation](consensus/bound-foundings.md): Epoch 1 carries the id of its shard's generation as an entry of `revoked`, so no loss lets a thief found a committee again, and 0.9.0 still reads it.
+- [Comparing what a witness starts with](consensus/comparing-a-start.md): A recovering witness passes on its ledgers and write-offs only after one roll call has shown that none of them is of another timeline. It asks only if somebody lacks them, so calm times and plain restarts cost nothing (Y101, Y102).
 - [Our own Raft, or raft-rs](consensus/consensus-library.md): Our own Raft, for the sake of the restart protocol.
 - [Followers find the commit](consensus/followers-find-the-commit.md): Where a leader's nearest majority is in another region, voters tell each other what they have accepted, so three records of a commit exist after one round trip and not two.
 - [Requests sign a wide id of their generation](consensus/generation-ids.md)
@@ -109,6 +110,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The best abandoned log leads, wherever it is](consensus/the-best-last-resort.md): From level 8 a log that was given up stands for election even on a node that its shard has left, and no emptier log may lead while it exists (M13).
 - [Timelines and lives](consensus/timelines.md): Only a running, confirmed process says which of two ledgers is live, and the ledger says which of two logs is; terms and ballots rank neither (L6, C14, Y1).
 - [Why each caveat stays](consensus/twins.md): A caveat stays only if a promise demands the same answer in a twin schedule.
+- [Why a rotation keeps two synced rounds](consensus/two-rounds-are-needed.md): One round cannot protect an epoch from a copy of the fleet as two do, whatever a sweep records, unless every node answers it. So the work on speed made the rounds cheaper, and took out only the third.
 
 ### Bugs
 
@@ -141,10 +143,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M104: a kept replica that lags costs the decisions from before the fork](consensus/bugs/m104-a-lagging-kept-replica-costs-the-past.md)
 - [N9: a shard was handed to a replica that could not win](consensus/bugs/n9-handover-to-a-loser.md)
 - [Y1: Two timelines used the same terms, and replicas diverged](consensus/bugs/y1-terms-repeat.md)
-- [Y101: one disk of a copy wins each shard on which the original did not rotate](consensus/bugs/y101-a-copy-wins-a-quiet-shard.md): Open. Forks are judged for each shard's ledger alone, so an epoch on one shard protects no other.
-- [Y102: an abandoned write-off enters the fleet through an empty disk](consensus/bugs/y102-an-abandoned-write-off-enters-through-an-empty-disk.md): Open. A node on an empty disk learns the order from an abandoned disk, and passes it on as news.
+- [Y101: one disk of a copy wins each shard on which the original did not rotate](consensus/bugs/y101-a-copy-wins-a-quiet-shard.md): Forks were judged for each shard's ledger alone, so an epoch on one shard protected no other. A node now compares all its ledgers with the fleet's before it passes any on.
+- [Y102: an abandoned write-off enters the fleet through an empty disk](consensus/bugs/y102-an-abandoned-write-off-enters-through-an-empty-disk.md): A node on an empty disk learned the order from an abandoned disk, and passed it on as news. The holder now keeps the order until the fleet has agreed to it.
 - [Y104: several disks with an abandoned write-off hang the fleet](consensus/bugs/y104-abandoned-disks-hang-the-fleet.md): Open. No node stops, the status shows no fork, and the advice is wrong.
-- [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second is most likely a stall that the test does not allow for.
+- [Y181: an expiry within a lease does not protect a fleet from its copy](consensus/bugs/y181-a-leased-expiry-leaves-no-trace.md): Fixed at level 9. No record followed such an expiry, so a copy from just before it had the same ledger.
+- [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second was most likely a stall, which the test now allows for.
 
 ## The fleet
 
@@ -161,6 +164,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Five stalls that stay in 0.10.0](fleet/five-stalls-that-stay.md): K3, M94, M128, M86 and M63 were read again before the release. None has a cure that is both small and clearly safe, and this says what each would need.
 - [A replica stays until its successor has the history](fleet/last-copy.md): A dead replica stays until its successor has the history.
 - [Leading zones keep a fleet that spans regions near its clients](fleet/leading-zones.md): The roster lists the zones that lead. Placement, succession, stand-ins, shedding and the witnesses' tree all follow from that one list, and a lost peer now counts as infinitely far.
+- [Leases ahead, at moments that all shards share](fleet/leases-ahead.md): Expiries made every node of 3,000 sync 13 times a second. Each shard now leases them before they are due, and one wave in 750 ms carries the leases of all shards. An expiry no longer waits at the gate.
+- [Links go down once](fleet/links-go-down-once.md): A storm on 3,000 nodes sent each link five times to each node, because every answer to lateness sent its links again. A relay now leaves out the links that it has spread before, and an origin hands its wave straight to the collector.
 - [A distant link that loses packets moves to BBR](fleet/lossy-links.md): At 1% loss, CUBIC held each link between regions to ten packets in flight, and heartbeats waited behind entries. Moving such a connection to BBR cut the elections from 104 and 231 to under 10, which is what the same busy machine gives with no loss.
 - [3,000 nodes on many machines](fleet/many-machines.md): The peak takes 59 to 73 cores and no fault loses anything, but the goals for waits are missed.
 - [Level 8 on many machines, in turn with 0.9.0](fleet/many-machines-again.md): With 3,000 nodes, level 8 first took a fifth more CPU than 0.9.0 and was no better in a storm. No answer was wrong, every goal for waits is missed, and the hosts' noise explains much of the tail.
@@ -295,7 +300,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Z38: proving closed beside a paused fleet](fleet/bugs/z38-proving-closed-beside-a-paused-fleet.md)
 - [Z70 and K97: the operator's tools counted witnesses that do not count](fleet/bugs/z70-the-tools-counted-witnesses-that-do-not-count.md)
 - [Z71: the migration's review named no held committee, and the way back to 0.7.0 did not work](fleet/bugs/z71-the-review-named-no-held-committee.md)
-- [Z73: lists and foundings stop with the leading zone](fleet/bugs/z73-lists-stop-with-the-leading-zone.md): Open. Each node must find every node of the dead zone dead before a read of the witnesses passes it.
+- [Z73: lists and foundings stopped with the leading zone](fleet/bugs/z73-lists-stop-with-the-leading-zone.md): Each node had to find every node of the dead zone dead before a read of the witnesses passed it. It now tries one.
 - [Z74: a power cut just after `fleet add` stops every shard (open)](fleet/bugs/z74-a-power-cut-after-a-growth.md)
 
 ## Storage and backups
@@ -427,13 +432,14 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y105: comparing old entries floods slow disks](storage/bugs/y105-comparing-old-entries-floods-slow-disks.md): Open. After a migration from 0.8.0, one old certificate costs each peer thousands of reads.
 - [Y121: prune deleted packs that a restored fleet needed](storage/bugs/y121-prune-deleted-what-a-restored-fleet-needs.md)
 - [Y122: a revived or added machine gets no shelf, and leads all the same](storage/bugs/y122-a-new-machine-gets-no-shelf.md): Open. Its shards' old certificates answer `busy` for as long as it leads.
-- [Y123: a closed replica believes a foreign entry, and approvals are lost](storage/bugs/y123-a-closed-replica-believes-a-foreign-entry.md): Open. A replica that has lost its checkpoints takes a lagging peer's "cannot tell" for an answer.
+- [Y123: a closed replica believes a foreign entry, and approvals are lost](storage/bugs/y123-a-closed-replica-believes-a-foreign-entry.md): A replica that had lost its checkpoints took a lagging peer's "cannot tell" for an answer. It now asks that peer for its entries as they are.
 - [Y141 and Y142: one unreadable object stopped the dropping and the filling](storage/bugs/y141-an-unreadable-object-stopped-the-shelf.md)
 - [Y143: a repeated backup waited a minute a pack for a hanging store](storage/bugs/y143-a-backup-waited-for-a-hanging-store.md)
 - [Y144: prune deleted what a fleet kept after a rollback](storage/bugs/y144-prune-after-a-rollback.md)
 - [Y147: a sound drill with a shelf needed attention](storage/bugs/y147-a-sound-drill-needed-attention.md)
 - [Y173: a store that fails only the reads of packs](storage/bugs/y173-a-store-that-fails-only-reads-of-packs.md): Open. It came with the fix of Y141. Nothing is lost, but packs are put again without end, and the status is slow to recover.
 - [Y174: a paused node costs a prune 30 s for each shard](storage/bugs/y174-a-paused-node-slows-a-prune.md): Open. It came with the fix of Y144.
+- [Y182: a damaged entry is not mended once its peers have moved it to the shelf](storage/bugs/y182-a-shelved-entry-is-not-lent.md): Open, and seen only in the simulator. The cause is read from one trace.
 - [Z30: A damaged base made a node drop its whole archive](storage/bugs/z30-a-damaged-base-dropped-the-archive.md)
 - [Z31: a backup deleted the last copy of what the shelf had lost](storage/bugs/z31-a-backup-deleted-the-last-copy.md)
 - [Z31, first half: Nodes dropped entries that both stores had lost](storage/bugs/z31-nodes-dropped-what-both-stores-had-lost.md)
@@ -536,6 +542,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [One core for every client](clients/client-core.md)
 - [The command line: believe the server only about what is pending](clients/command-line.md): It recomputes what it signs, and believes the server only about what is pending.
 - [The console's long lists, and new alarms](clients/console.md): A key's page reads its whole inbox, and only new alarms stick.
+- [Copies that feed a stall](clients/copies-that-feed-a-stall.md): When a leader was slow, clients and forwarding nodes sent it everything again, and dialled all its followers. Now one write goes ahead, and the rest wait for its answer.
 - [An executor that is safe by default](clients/executor.md): Each committee has its own queue, which can wait while the others go on.
 - [One executor, as a machine](clients/executor-machine.md): One machine with no I/O starts each payment after a fresh read.
 - [A signer's fresh epoch](clients/fresh-epochs.md): A signer makes one read for many approvals.
@@ -617,6 +624,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [E49: The pages showed old news as new](clients/bugs/e49-the-pages-showed-old-news.md)
 - [G9: any user could take the executor's lock](clients/bugs/g9-executor-lock-is-open-to-all.md)
 - [G9: Python refused a token file of two lines](clients/bugs/g9-python-token-file.md)
+- [K79: past the capacity, opens waited in the client until they were worthless](clients/bugs/k79-opens-wait-in-the-client.md): The Rust client kept opens behind all votes until its deadline. It now gives them up within a second, once a shard has fallen behind for 1.5 s. One hot committee still lets too many expire.
 - [An executor that lost its pins paid nothing, and was healthy](clients/bugs/lead-executor-loses-its-pins.md)
 - [M1: A library's watch gave no report that was made before it began, or while it was off](clients/bugs/m1-a-librarys-watch-gave-no-standing-report.md)
 - [M2: A watch that began from an inbox's list missed a rotation under a time lock](clients/bugs/m2-a-listed-watch-missed-a-locked-rotation.md)
@@ -795,15 +803,18 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y16: A token went out in clear text](clients/bugs/y16-a-token-went-out-in-clear-text.md)
 - [Y19: The console denied proposals, and showed a held approval as plain](clients/bugs/y19-the-console-denied-proposals.md)
 - [Y34: a drill that went live, and an executor that paid nothing](clients/bugs/y34-two-silent-mistakes.md)
-- [Y111: payers go on paying after the fleet has resumed with its memory](clients/bugs/y111-payers-pay-on-after-a-resume.md): Open. A payer learns of a loss by the generation, which such a resume keeps.
-- [Y112: a vetoed takeover waits again, and a webhook's receiver does not hear of it](clients/bugs/y112-a-vetoed-takeover-waits-again-unheard.md): Open. After a fleet resumes with its memory, the repeated alarm has the id of the first, and no gap is told.
+- [Y111: payers go on paying after the fleet has resumed with its memory](clients/bugs/y111-payers-pay-on-after-a-resume.md): A payer learned of a loss by the generation, which such a resume keeps. It now asks the feed whether its place is still good, about once a second.
+- [Y112: a vetoed takeover waits again, and a webhook's receiver does not hear of it](clients/bugs/y112-a-vetoed-takeover-waits-again-unheard.md): After a fleet resumed with its memory, the repeated alarm had the id of the first, and no gap was told. A watch now tells of a loss if its shard has not had the events up to its cursor.
 - [Y113: a signer's single run still floods its link, after small decisions](clients/bugs/y113-a-single-run-floods-its-link-after-small-decisions.md): Open. Each fetch earns a place whatever its size, and a run tries each decision only once.
 - [Y114: a silent shard held up a signer's single run](clients/bugs/y114-a-silent-shard-held-up-a-single-run.md): The cure of V23 let one shard take all the places for fetches. No release had this bug.
+- [Y197: after a failure, Python and TypeScript tried the dead machine's other nodes](clients/bugs/y197-the-next-node-was-on-the-dead-machine.md)
+- [Y198: a needless copy left a refusal unsettled for the open's whole life](clients/bugs/y198-a-copy-left-a-refusal-unsettled.md)
+- [Y209: a balancer hides a committee from the feed with a narrower token](clients/bugs/y209-a-narrower-token-hides-a-committee.md): Open. A signed page does not say whose token it was cut down for. It is a way round the fix of Z53.
 - [Z1: A stopped decision was paid on the receipt of a node that had left](clients/bugs/z1-a-departed-nodes-receipt-was-paid.md)
 - [Z50: an edited export is called complete, though it lacks an approval](clients/bugs/z50-an-edited-export-lacks-an-approval.md): Fixed for a minority of wrong clocks. A list that was signed under one fast clock, beside one dead node, vouched for a time that had yet to come. It now signs the time of the log.
 - [Z51: an open that was called refused ran later](clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md): A client took its first attempt for the only copy, though a balancer may have repeated it. A stream now carries no write until it is too late to repeat the stream, and an answer over HTTP/1.1 shows whether anything has read it on the way.
 - [Z52: a payment began 3 s after a freeze](clients/bugs/z52-a-payment-after-a-stalled-volume.md): The volume of the executor's state stalled in the middle of a launch, after the permit's last check.
-- [Z53: a balancer hides an approval, and a payer of 0.9.0 pays a key that left](clients/bugs/z53-a-hidden-approval-and-an-old-payer.md): Open. The feed's pages are not signed, and a committee that is stamped at level 7 misleads the payers of 0.9.0.
+- [Z53: a balancer hides an approval, and a payer of 0.9.0 pays a key that left](clients/bugs/z53-a-hidden-approval-and-an-old-payer.md): The feed's pages were not signed. Now a node signs each for its reader's query and nonce. Open: a committee that is stamped at level 7 misleads the payers of 0.9.0.
 - [Z54: the page took a failed read for an empty list](clients/bugs/z54-the-page-took-a-failed-read-for-an-empty-list.md)
 - [Z58: the executor hung for good, in three ways](clients/bugs/z58-the-executor-hung-for-good.md): A launch could block the daemon's thread for ever, and not even SIGTERM ended it. Signers and watches had the same launch.
 - [Z59: a signer's backlog lets another committee's decisions expire](clients/bugs/z59-a-backlog-expires-other-decisions.md): Open. A decision that has become late waits behind the timely ones of every committee. This is a regression of 0.10.0.
@@ -826,7 +837,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y135: A stop during the gate's restart waited 30 s](payments/bugs/y135-a-stop-during-the-gates-restart.md)
 - [Y136: A relay that started without Ethereum carried nothing](payments/bugs/y136-a-relay-that-started-without-ethereum.md)
 - [Y137: A new record was never taught the roster](payments/bugs/y137-a-new-record-was-never-taught-the-roster.md)
-- [Y155: a series of exports counts the voucher of a revoked gate's key](payments/bugs/y155-a-series-of-exports-across-a-revoked-gate-key.md): Open. What `verify` counts depends on the order of the files. It is a way round the fix of Z13.
+- [Y155: a series of exports counted the voucher of a revoked gate's key](payments/bugs/y155-a-series-of-exports-across-a-revoked-gate-key.md): What `verify` counted depended on the order of the files, which was a way round the fix of Z13. It now judges vouchers once all files are read.
 - [Y156: a rotation swaps the gate for another member, and no review warns](payments/bugs/y156-the-gate-is-swapped-for-a-person.md): Open. It is a way round the fix of Z11.
 - [Y157: two rotations take the gate out of a tier, and the second has no warning](payments/bugs/y157-the-gate-is-dropped-in-two-steps.md): Open. It is a way round the fix of Z11.
 - [Z1: The gate paid a stopped transfer on a departed node's receipt](payments/bugs/z1-the-gate-paid-a-stopped-transfer.md)
@@ -834,7 +845,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Z3: the advice for a hold paid twice](payments/bugs/z3-the-advice-for-a-hold-paid-twice.md)
 - [Z4: A paid reference got a verified `never`](payments/bugs/z4-a-paid-reference-was-vouched-never-paid.md)
 - [Z5: The manual's steps after a restore and a lost record paid twice](payments/bugs/z5-a-restore-and-a-lost-record-paid-twice.md)
-- [Z5: two gates pay one reference twice](payments/bugs/z5-two-gates-pay-twice.md): Open. Each gate keeps its own record, and the service cannot tell two gates with one member's key apart.
+- [Z5: two gates paid one reference twice](payments/bugs/z5-two-gates-pay-twice.md): Each gate keeps its own record, and the service cannot tell two gates with one member's key apart. That key is now made in the token and cannot leave it, so two gates are two members.
 - [Z6: A paid transfer read `failed`, and an unpaid or short one `paid`](payments/bugs/z6-wrong-answers-about-a-payment.md)
 - [Z8: A tier's wait was skipped](payments/bugs/z8-a-tiers-wait-was-skipped.md)
 - [Z9: A wrong clock at the gate's start freed a limit, or paid late](payments/bugs/z9-a-wrong-clock-at-the-gates-start.md)
@@ -853,6 +864,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 ## Speed
 
 - [The verifier on Zen 3](speed/avx2.md): The AVX2 engine, measured and tuned on a processor that has no IFMA.
+- [A quarter in reserve](speed/a-quarter-in-reserve.md): Each of a calm rotation's two waves leaves out a different quarter of a large fleet, so a node syncs 1.5 times for a rotation in place of twice. In a model of 3,000 witnesses that also makes the rotation up to 17% quicker, and among 100 with disks of their own about 10% slower.
 - [Batching: one beat](speed/batching.md): Busy nodes seal their batches on one beat.
 - [A decision's cost by thread, and what was tried on each](speed/by-thread.md): Nothing had slowed the plain build. Without IFMA half of the cost is the verifier, fewer entries could save 4%, and the beat is the only large lever outside it.
 - [What limits five large machines](speed/ceiling.md): What limits five large machines: the loop, and then the wire.
@@ -864,6 +876,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The figures of 0.8.0](speed/figures-of-080.md): The release beside 0.7.0 and PostgreSQL. It is cheaper under load, but light loads gain nothing, and an idle node holds more memory.
 - [The first working version](speed/first-working.md): The version against which later ones are measured.
 - [Huge pages for a busy node](speed/huge-pages.md): Huge pages for a busy node's whole heap.
+- [Lasting loads](speed/lasting-loads.md): A leader is judged by its best and an heir by its worst. That took six shards on equally robbed machines from about 40 elections in 15 s to four or five, and left the tail much as it was.
 - [Idle and light nodes](speed/light-nodes.md): An idle shard slows its heartbeats to two a second, and a light node of a large fleet seals every 16 ms.
 - [What a beat costs the loop](speed/loop-cost.md): What a beat costs the loop, and why that was not halved.
 - [Every run behind the figures](speed/measurements.md): Every run behind the published figures.
@@ -882,11 +895,13 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Small costs of a request and an entry](speed/small-costs.md): Local changes gain 1% of the loop at most. The profile from which a redesign should start.
 - [What streams and certificates cost](speed/stream-cost.md): What streams and certificates cost, and what was cut.
 - [The figures of 0.10.0](speed/the-figures-of-0100.md): Against 0.9.0, the peak gives 1.16 times the decisions per core where the goal was 1.4. Storms and regions are quicker, but calm rotations are slower, and 3,000 nodes on one machine are much slower.
-- [The shelf at the peak](speed/the-shelf-at-the-peak.md): Opens stalled because outcomes left memory by a timer, before the index had them. They now stay until it has them, and an open's p99 with a shelf is 66 ms, not 17 s. The shelf's own threads take 4% of the CPU, which is near their limit. The whole cost is 9 to 12%, and a vote's p99 is 20 ms longer, so both goals are still missed.
+- [The mark in the second wave](speed/the-mark-in-the-second-wave.md): A calm sealed rotation takes two waves in place of three. That saves 4.6 of 25 ms on 60 simulated nodes, and a wake on every node. Its committee's opens now wait for a synced wave, as they did in 0.9.0.
+- [The shelf at the peak](speed/the-shelf-at-the-peak.md): Opens stalled because outcomes left memory by a timer, before the index had them. They now stay until it has them, and an open's p99 with a shelf is 66 ms, not 17 s. The shelf's own threads take 4% of the CPU, which is near their limit. The whole cost is 9 to 12%, and a vote's p99 is 20 ms longer, so both goals were missed. [With the looks of level 9](#measured-again-at-level-9), a shelf adds 8 to 15% to the CPU, and under a fifth to the p99.
 - [Three regressions from 0.7.0](speed/three-regressions.md): A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` did not repeat, and was probably the generator's.
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
 - [The signature verifier](speed/verifier.md): Our own Ed25519 verifier, with a table for each key.
 - [What a calm rotation waits for](speed/what-a-calm-rotation-waits-for.md): Of the 12 ms that level 8 added to a rotation in the simulator, 5 were a wait for the next beat, which is gone. The rest is a second synced wave and the activation's commit. On larger fleets, a token bucket that was sized for one wave cost 3 ms more.
+- [What a wake costs, and which ones can go](speed/what-a-wake-costs.md): A witness's loop now wakes two and a half times for a wave, and an idle witness six times a second. A light follower syncs once for a batch. What is left is about 140 µs of cold code for each wake, in which nothing is large.
 - [What holds a storm back](speed/what-holds-a-storm-back.md): The leader's window capped a storm's votes just below their rate once commits took 30 ms, whatever the CPU. That is mended, though few real runs show it. Four attempts to cut the loop's work gained too little to show. The loops are still full, so the goal of 250 ms is missed.
 - [What the fixes of 0.9.0 cost together](speed/what-the-fixes-of-090-cost.md): At the peak, a decision costs up to 7% more CPU than in 0.8.0, and a write waits about 4 ms longer.
 - [What the fixes of level 8 cost](speed/what-the-fixes-of-level-8-cost.md): Level 8 has no measurable cost at the peak, with or without signers. It did worse than 0.9.0 in a storm of rival proposals, and under faults two of its three runs approved less than 99% of their decisions. No run broke a promise. Later runs showed that neither difference was a regression.
@@ -897,11 +912,16 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 ### Bugs
 
-- [Z80: nearly every expiry makes every node sync](speed/bugs/z80-every-expiry-makes-every-node-sync.md): Open. A lease of one second seldom covers a shard's next expiry. At the peak, nodes with no replica took 67 of 98 cores.
-- [Z81: leaders hand over where all machines fare alike](speed/bugs/z81-leaders-hand-over-by-noise.md): Open. A pressed leader picks whichever follower looks best at that instant.
-- [Z82: a request stays with a dead replica](speed/bugs/z82-a-request-stays-with-a-dead-replica.md): Open. A request that has moved twice stays with its third node, even if that is silent.
-- [Z83: 3,000 nodes carry less than 300 on the same machines](speed/bugs/z83-three-thousand-nodes-carry-less.md): Open. At twice the peak they held requests for 48 s, and a storm made 99,790 decisions expire.
-- [Z84: after a power cut, 3,000 nodes are ready only after 17 s](speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md): Open. A booting witness sleeps between passes for a millisecond per ten nodes. That explains about 6 s.
+- [K80: stolen time sheds a calm load](speed/bugs/k80-stolen-time-sheds-a-calm-load.md): A surge that the node could carry met the ceiling on opens, if its host stole time meanwhile. And one stall shed whatever came next.
+- [Y183: since 0.10.0, a founding takes twice the waves](speed/bugs/y183-a-founding-takes-two-gates.md): Fixed. Each new shard had a second record witnessed just after its first ones, when the nodes had stopped resting.
+- [Y189: every witness read its whole store back twice a minute](speed/bugs/y189-every-witness-reread-its-store-twice-a-minute.md): Mended. In a fleet of over 64 nodes, passes over the witness's store now lie up to ten minutes apart.
+- [Y190: a new leader's first gate queued behind a storm](speed/bugs/y190-a-new-leader-queued-behind-a-storm.md): Mended before any release. That gate now passes the collector's window at once.
+- [Z80: nearly every expiry makes every node sync](speed/bugs/z80-every-expiry-makes-every-node-sync.md): Fixed at level 9. A lease that was taken after an expiry seldom covered the shard's next one. At the peak, nodes with no replica took 67 of 98 cores.
+- [Z81: leaders hand over where all machines fare alike](speed/bugs/z81-leaders-hand-over-by-noise.md): A pressed leader picked whichever follower looked best at that instant. It now compares what has lasted.
+- [Z82: a request stayed with a dead replica](speed/bugs/z82-a-request-stays-with-a-dead-replica.md): A request that had moved twice stayed with its third node, even if that was silent. A small one now leaves whenever some other node answers.
+- [Z83: a storm sent each link five times](speed/bugs/z83-a-storm-sent-each-link-five-times.md): Lateness made the relay repeat a storm's links, which made the nodes later. That is mended. A storm is still more than 100 shared machines can do in two seconds, so it now queues at the collector.
+- [Z83: 3,000 nodes carry less than 300 on the same machines](speed/bugs/z83-three-thousand-nodes-carry-less.md): Mended in part. At twice the peak they held requests for 48 s, and a storm made 99,790 decisions expire. They have since carried twice the peak, but a storm still holds writes up.
+- [Z84: after a power cut, 3,000 nodes are ready only after 17 s](speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md): Mended in part. Two pauses of a boot went by the fleet's size alone, and now go by a node's starvation too. The rest is the time in which the slowest machine opens its data.
 
 ## Checking
 
@@ -956,6 +976,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried the cure of M102 on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
 - [Trying the token and the timelines](testing/trying-the-token-and-the-timelines.md): A model that wrote neither tried both cures on real processes. They held in their own cases, and two ways to undo a rotation are left beside them.
 - [Two hundred vaults, by an outsider](testing/two-hundred-vaults.md): A newcomer set up 200 vaults from the manual at the first try, and got no wrong payment. Seven faults were found and mended, of which the worst called a paid reference `unsigned`.
+- [Two late locks across regions](testing/two-late-locks-across-regions.md): Seeds 2000710345 and 5447 each open a time lock later than the judge allows. Both are open, as Y193 and Y194. Neither opens a lock early.
 - [What 0.8.0 admitted, and what became of it](testing/what-080-admitted.md): Each shortfall that this journal listed at release 0.8.0, with its fix, its test or its limit.
 - [What releases 0.2.0 to 0.9.0 changed, and what their fixes cost](testing/what-each-release-changed.md): The full lists of fixes, additions and gains of each release up to 0.9.0, with the figures and the costs that the changelog used to give.
 - [What gave way on the way to 0.10.0](testing/what-gave-way-in-0100.md): A model that wrote none of the changes read every changed test, judge and promise. No test of a fault was loosened to hide a failure, but six known issues had been closed too early, and three tests and one check cover less.
@@ -981,3 +1002,4 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [X7: A browser test hung for good](testing/bugs/x7-browser-test-hangs.md)
 - [X9: Tests of wrong clocks failed now and then, on a process id that came round again](testing/bugs/x9-faketime-fails-on-a-reused-pid.md)
 - [X10: A Python test passed only before the cluster's first restart](testing/bugs/x10-a-test-needs-the-first-generation.md)
+- [Y213: a test of backups needed a node that had stopped writing](testing/bugs/y213-a-test-of-backups-needed-a-still-node.md): Fixed in the test. It took for granted that the witness's file does not change between two backups, which a timer of 300 ms had made true.

@@ -6,6 +6,8 @@
 
 **The choice.** Each row now has a symptom, a cause, a way round and a test, and the rows are grouped by symptom, worst first. The ids stay in the tests, as `open bug ID`, and in the names of the journal's files. When you add or mend a known issue, change this table too.
 
+Y205 is what is left of [Y101](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left), and Y206 of [Y123](../storage/bugs/y123-a-closed-replica-believes-a-foreign-entry.md). Y193 and Y194 [share a file](two-late-locks-across-regions.md). Where a bug's own file calls it mended, its row is what the fix left.
+
 M60 has two rows. M113 and M126 shared one, and now have one each. Where a row had no way round, it has the one that the manual or the bug's own entry gives, or says that none is known.
 The old page also said that "the trouble of the last row" was seen on real processes. That row had since been mended and deleted, so the words pointed at M77, whose remainder is known only by reading. They are gone.
 
@@ -40,36 +42,31 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | E39 | A signer leaves other committees waiting behind one committee's decisions. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | M77 | A batch of a TypeScript stream is late. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
 | J27 | Opens that have references wait. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
-| None | Near the peak, the slowest requests take about 20 ms longer, and the slowest rotations 50. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| K78 | Near the peak, the slowest requests take about 6 ms longer, or twice as long on a noisy host. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | M94 | A shard's rotations take about four seconds. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | M128 | A shard has an election a few seconds after a handover. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | V18 | A request waits for 2.5 s, where the goal is 2 s. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | None | Requests wait for seconds, and shards have repeated elections, at only 250 decisions a second. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
-| None | In a fleet of thousands of nodes, a storm of rotations holds other committees' writes up for seconds. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
-| None | With thousands of nodes on one machine, a founding takes over a minute, and rival proposals hold requests up for half a minute. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Z83 | In a fleet of thousands of nodes, a storm of rotations holds other committees' writes up for seconds, and some opens are refused. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Y183 | With thousands of nodes on one machine, a founding can take over a minute, and rival proposals hold requests up for half a minute. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | V32 | Two nodes keep an unused copy of a shard, which takes room on their disks. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | V33 | A ready node keeps the file `log/unvetted`, and so checks its whole log again at each start. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | No |
-| Y101 | A committee is at a copy's epoch, and its approvals read `interrupted`, after one node started on a disk of that copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
-| Y102 | Live nodes stop as written off, and their shard is lost, after a write-off was undone by putting all disks back. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
-| Y123 | Confirmed approvals read `interrupted` in a fleet that was migrated from 0.8.0 or earlier. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
+| Y205 | A committee is at a copy's epoch, and its approvals read `interrupted`, after one node started on a disk of that copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |
+| Y206 | Confirmed approvals read `interrupted` in a fleet that was migrated from 0.8.0 or earlier. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |
 | Z35 | A revocation is undone after snapshots were put back on most nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
-| Z5 | A vault pays one reference twice. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | Z4 | A reference that was paid gets a verified `never`, or is paid again. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | No |
 | Z38, Y146 | Two fleets approve the same reference after a restore. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
-| Y111 | An executor or a library's feed goes on paying lost approvals for up to a minute, even after a freeze that was lost with them. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
+| Y111 | An executor or a library's feed pays lost approvals for a second or two, or up to 11 s on a slow link. It can also miss a freeze that was lost. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | No |
 | Z53 | A payer of 0.9.0 pays an approval by a key that left in a freeze. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
-| Z51 | A request that was reported as refused takes effect later. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
-| Z53 | A feed or an executor passes over an approval, and tells of no gap. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
-| Y112 | A vetoed takeover executes, and a webhook's receiver hears of nothing before that. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Y209 | A feed or an executor passes over a committee's approvals, and tells of no gap. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Y112 | A vetoed takeover executes, and a webhook's receiver hears of nothing before that. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
 | Z6 | A payment reads `paid` or `failed` by a block that the chain has undone. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
 | Y104 | Nothing serves, no node reports a fork, and `fleet recover` blames disks or links. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Z74 | Every shard waits after a power cut that came just after `fleet add`. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Y122 | Old certificates stay `busy`, and exports fail, after a machine was revived or added. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Z2 | The gate's SoftHSM token no longer opens. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | Z59 | A signer lets one committee's short decisions expire, while it signs other committees' backlog. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
-| Z83 | A fleet of 3,000 nodes holds requests for up to 48 s at twice the peak, which 300 nodes carry on the same machines. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
-| Z80 | In a large fleet, nodes with no replica use two thirds of the CPU, and sync about 13 times a second. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
-| Z81 | A calm fleet has many elections, and sheds some opens. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
+| K79 | While one committee is offered more than its shard carries, its votes wait for up to 5 s, its opens for up to 20 s, and up to 2% of its accepted decisions expire. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Z75 | An idle node refuses most of a batch of opens, and says that it is overloaded. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | Z61 | The console shows a change of policy as two hashes. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
 | Z61 | The page does not say who can veto, its history shows no amounts, and a withdrawn token reads as an outage. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
@@ -80,10 +77,9 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | Y113 | `signer --once` exits with 6 on a slow link, and leaves large decisions unsigned. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | Z14 | A signed transfer is not mined, and the vault's later ones wait behind it. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | No |
 | Z14 | A transfer on a rollup costs more than its `max_fee`. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | No |
-| Z73 | Lists of committees, foundings and time locks wait after the first leading zone has stopped. With 300 nodes that takes 44 s at each node, and by calculation minutes with 3,000. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
-| Z82 | After a zone's loss, some requests of the Rust client wait for 4 to 11 s. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
+| Z82 | After a zone's loss, a request of over 16 KiB waits for 1 to 4 s in the Rust client. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Y105 | In a fleet that was migrated from 0.8.0, old certificates with times take seconds or stay `busy`, and leaders change. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
-| Z84 | After a power cut, 3,000 nodes are ready only 17 s after the last has started. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Z84 | After a power cut, a fleet of thousands of nodes is ready only some seconds after the last has started. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Z72 | Across distant regions, a time lock ends up to about twenty seconds late, or 2% if it is long. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Y171 | A time lock stands still for as long as other committees of its shard keep rotating. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Y172 | A rotation executes although a veto was sent a second or more before its time lock ended. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
@@ -92,13 +88,18 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | Z31 | A shard's log grows on every node, and the status says that a store lacks a pack. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | Z40 | Disks fill in spite of a shelf, and the status says that a decision has long been open. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | Z7 | A stop is late or is refused, while a thief shares your API token. | [It takes longer to stop a thief or a hostile member](../../docs/known-issues.md#it-takes-longer-to-stop-a-thief-or-a-hostile-member) | No |
-| Y155 | `verify` counts a voucher by a gate's key that has since been revoked. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
 | Z50 | `verify` may call an edited export complete although an approval is missing. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
 | Y162 | While one shard is down, a node refuses a credential's opens on sound shards as `not_admitted`. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y161 | While a shard is down, reads of its committees take seconds or are `busy`, and attestations are partial. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y156 | A rotation takes the gate out of a vault with no warning, and later approvals are not paid. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
 | Y157 | A tier's rule comes back without the gate, with no warning. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
 | Z76 | A replica stayed unsure for 150 s, once. | [What is only suspected](../../docs/known-issues.md#what-is-only-suspected) | No |
+| Y182 | A replica with a damaged log entry does not start, although the shelf has that entry. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
+| K80 | On a crowded machine, a node refuses some requests of a load that it could carry. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Y198 | An open waits until its time to be submitted is over, and is then refused as `too_late`. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Y193 | Across regions, a time lock of a few seconds takes about twice as long on a busy shard. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Y194 | Across regions, a time lock takes about twice as long while its shard's leader keeps crashing. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Z81 | A shard with little traffic changes its leader a few times a minute. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 
 ## The history of seeds
 

@@ -19,7 +19,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 ## Seen, but with no test
 
 - After a fleet had resumed with its memory, one `executor --once` [exited with 0 and did nothing](the-last-cures-on-real-processes.md#machines-that-resume-with-their-memory-d2), where it should have told of the loss. The next run met the loss, and nothing was skipped or paid twice. It did not show again in 642 runs over 76 real resumes.
-- With a shelf and a retention, archived records that are destroyed on every replica cannot be computed again once the first pack is pruned. The shelf [misses its goals at the peak](../speed/the-shelf-at-the-peak.md), and a refill missed its own. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
+- With a shelf and a retention, archived records that are destroyed on every replica cannot be computed again once the first pack is pruned. The shelf [misses its goal for CPU at the peak](../speed/the-shelf-at-the-peak.md), and a refill missed its own. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
 - With both stores of a shelf gone, the nodes made about 7,600 failed fetches, most likely in the 10 s of one export. In another run with large payloads, the rate fell to a fifth for 70 s, and nobody has traced why. [The trial](the-shelf-on-real-processes.md#smaller-things) has both.
 - An old copy that is unpacked over a node's data counted in [four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk). [Z35](../fleet/bugs/z35-an-old-copy-passed-for-the-disk.md) has narrowed those, and the promises [list what is left](../../docs/promises.md#if-most-of-a-shard-is-rolled-back). The seeds draw only the worst overlay.
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.
@@ -27,6 +27,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - In 2 of 56 runs, full disks took 82 s to free themselves in place of 52 s, probably by one more interval between checkpoints.
 - With every node's reads at 150 ms, 40 readers of a chain of 21 epochs [stalled its whole shard](../clients/bugs/v10-a-veto-waited-for-a-chain.md), probably by reads on the core's thread. A later tester slowed only the data files, and found no stall, though only 2 of 833 reads of the chain were served. So the first trial may also have slowed the node's reads of `/proc`. With eight more tabs of the page over HTTP/1.1, a veto took 17 s.
 - In seed 2000000478, [a time lock opens later](open-seeds.md#a-late-lock-over-distant-zones) than its judge allows.
+- When a zone of 3,000 nodes returned, [one generator of twelve waited 2.8 s](../clients/copies-that-feed-a-stall.md#measured). A leader on a machine that loses 20 to 35% of its time [mostly stays there](../speed/lasting-loads.md#what-is-left), though its syncs take nearly three times as long.
 - After all the voters are wiped, a log that is left only on a node which its shard has moved off is set aside, [unless that node wins their election](../storage/bugs/v10-a-history-on-a-node-that-had-left.md). Its decisions read `interrupted`. That is past the bounds of D, but the bytes exist, so another design could use them. After a timeline is given up such a log is used, [but for two cases that are known from reading](../consensus/the-best-last-resort.md#what-is-left).
 - Seed 603001992 once stalled past the bounds, but passes at `16625378` and two neighbours. Four older seeds with slow answers have no script: 80019051, 61000807, 73004919 and 320011776.
 - With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered, and in a third 19,625 expired. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. All were on a busy machine.
@@ -69,6 +70,13 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - `verify --at` trusts an export's gaps, which are unsigned.
 - A restore into renamed zones keeps `leading_zones` that name no zone, and `cluster restore --shelf` accepts a wrong key.
 - `quorate disk inspect | head -1` panics.
+- Beside the cases of its row, [Y205](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left) has two more. A node with no roster can be given a copy's ledger of the fleet committee, and `--give-up-timeline` for one shard keeps the copy's other ledgers.
+- A proxy that both repeats a POST and passes `Connection` on unchanged [would bring Z51 back](../clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md). None of nginx, HAProxy and Caddy does. A proxy that holds a gRPC response's head until its first message could hold writes up.
+- A balancer can still [strip a proof or forge a refusal](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md), which a feed tells as a gap. A reader that allows gaps then skips that approval.
+- If two gates shared a key's file under 0.10.0, a false `never` from that time is [vouched anew](../payments/bugs/z5-two-gates-pay-twice.md) under the token's key.
+- At [the collector's window](../fleet/links-go-down-once.md#a-window-at-the-collector), three things can each wait for eight seconds: a freeze in a shard that is storming, a shard with two links while others keep sending lone ones, and any wave whose collector reaches the leaders but not its tree.
+- A witness's store of over 5 GB is [still read without pause](../speed/bugs/y189-every-witness-reread-its-store-twice-a-minute.md), which 3,000 nodes would reach after about a week at the peak.
+- The Python and TypeScript clients retry a shed open until their timeout, and take 3 s to leave a silent node.
 - [C1, N1 to N3, P28 and Y15](../clients/payments-still-at-risk.md#limits-that-the-manual-states) are unchanged.
 
 ## Not tried

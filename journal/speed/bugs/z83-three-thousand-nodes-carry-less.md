@@ -1,6 +1,6 @@
 # Z83: 3,000 nodes carry less than 300 on the same machines
 
-> Open. At twice the peak they held requests for 48 s, and a storm made 99,790 decisions expire.
+> Mended in part. At twice the peak they held requests for 48 s, and a storm made 99,790 decisions expire. They have since carried twice the peak, but a storm still holds writes up.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
 
@@ -17,6 +17,6 @@ In the storm 99,790 accepted decisions expired, and 77,815 at twice the peak. A 
 
 **Cause.** It is not traced, and small fleets did not reproduce it. The 30 witnesses of a machine [wake and sync at the same instants](z80-every-expiry-makes-every-node-sync.md), and its replicas queue behind them. The longest waits fit the client's order, which sends opens after all votes and late ones last. As a lead, forwarding nodes dial all of a shard's replicas after 200 ms of silence, and the fleet's connections rose from 107,000 to 418,000.
 
-**Cures.** None has been tried at that size. The next run should have the cures of Z80, Z82 and Z84, and keep its logs.
+**Cures.** The cause above is as it stood when this was found. With the cures of Z80, Z81, Z84 and [K79](../../clients/bugs/k79-opens-wait-in-the-client.md), one run at `bfb5c89f` finished 100,084 decisions a second and refused none, and its longest write took 457 ms. Its hosts stole only 6%, so it does not say what each cure gained. [The storm](z83-a-storm-sent-each-link-five-times.md) has its own file.
 
 **Test.** There is none, since it has shown only on many machines.
