@@ -896,7 +896,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What streams and certificates cost](speed/stream-cost.md): What streams and certificates cost, and what was cut.
 - [The figures of 0.10.0](speed/the-figures-of-0100.md): Against 0.9.0, the peak gives 1.16 times the decisions per core where the goal was 1.4. Storms and regions are quicker, but calm rotations are slower, and 3,000 nodes on one machine are much slower.
 - [The mark in the second wave](speed/the-mark-in-the-second-wave.md): A calm sealed rotation takes two waves in place of three. That saves 4.6 of 25 ms on 60 simulated nodes, and a wake on every node. Its committee's opens now wait for a synced wave, as they did in 0.9.0.
-- [The shelf at the peak](speed/the-shelf-at-the-peak.md): Opens stalled because outcomes left memory by a timer, before the index had them. They now stay until it has them, and an open's p99 with a shelf is 66 ms, not 17 s. The shelf's own threads take 4% of the CPU, which is near their limit. The whole cost is 9 to 12%, and a vote's p99 is 20 ms longer, so both goals were missed. [With the looks of level 9](#measured-again-at-level-9), a shelf adds 8 to 15% to the CPU, and under a fifth to the p99.
+- [The shelf at the peak](speed/the-shelf-at-the-peak.md): Opens stalled because outcomes left memory by a timer, before the index had them. They now stay until it has them, and an open's p99 with a shelf is 66 ms, not 17 s. The shelf's own threads take 4% of the CPU, which is near their limit. The whole cost is 9 to 12%, and a vote's p99 is 20 ms longer, so both goals were missed. With the looks of level 9, a shelf adds 8 to 15% to the CPU, and under a fifth to the p99.
 - [Three regressions from 0.7.0](speed/three-regressions.md): A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` did not repeat, and was probably the generator's.
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
 - [The signature verifier](speed/verifier.md): Our own Ed25519 verifier, with a table for each key.

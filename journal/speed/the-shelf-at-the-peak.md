@@ -1,6 +1,6 @@
 # The shelf at the peak
 
-> Opens stalled because outcomes left memory by a timer, before the index had them. They now stay until it has them, and an open's p99 with a shelf is 66 ms, not 17 s. The shelf's own threads take 4% of the CPU, which is near their limit. The whole cost is 9 to 12%, and a vote's p99 is 20 ms longer, so both goals were missed. [With the looks of level 9](#measured-again-at-level-9), a shelf adds 8 to 15% to the CPU, and under a fifth to the p99.
+> Opens stalled because outcomes left memory by a timer, before the index had them. They now stay until it has them, and an open's p99 with a shelf is 66 ms, not 17 s. The shelf's own threads take 4% of the CPU, which is near their limit. The whole cost is 9 to 12%, and a vote's p99 is 20 ms longer, so both goals were missed. With the looks of level 9, a shelf adds 8 to 15% to the CPU, and under a fifth to the p99.
 
 ## The problem
 
