@@ -7,10 +7,11 @@ use crate::relay::{Event, POISON, Pace, Relay};
 use crate::sending::{Books, Sender};
 use crate::stops::Search;
 use crate::teaching::Courier;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
+use quorate_crypto::PublicKey;
 use quorate_gate_api::{Account, Bid, Payment, Request, TransactionHash, Verdict};
 use quorate_policy::Address;
-use quorate_protocol::{Id, Reference};
+use quorate_protocol::{Config, Id, Reference};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -50,10 +51,18 @@ impl Lane {
     }
 
     /// The gate outlasts a rollback of the fleet only with what it had learned before, so it learns while idle too.
-    pub async fn teach(self: Arc<Self>) {
+    /// `keys` are the gate's as a member.
+    pub async fn teach(self: Arc<Self>, keys: Arc<[PublicKey]>) {
         let (vault, mut search, mut trouble) = (self.account.vault, Search::default(), None);
+        let mut lack = None;
         loop {
-            let (taught, searched) = (self.courier.catch_up().await, search.round(&self).await);
+            let taught = self.courier.catch_up().await;
+            let searched = async {
+                let live = self.relay.client.committee(vault).await?;
+                self.check_seat(live.epoch.config(), &keys, &mut lack);
+                search.round(&self, live.generation_id).await
+            };
+            let searched = searched.await;
             let done =
                 taught.and(searched).with_context(|| format!("the gate is behind in {vault}"));
             self.relay.tell_change(
@@ -64,6 +73,23 @@ impl Lane {
             self.post_lessons(done.is_ok());
             _ = timeout(if done.is_ok() { IDLE } else { 4 * BUSY }, self.epochs.notified()).await;
         }
+    }
+
+    /// Says so while the gate can vote on no new transfer. A committee without a policy asks for none.
+    fn check_seat(&self, live: &Config, keys: &[PublicKey], told: &mut Option<String>) {
+        let mut seats = live.members.iter().filter(|it| keys.contains(&it.key));
+        let is_seated = live.policy.is_none()
+            || seats
+                .any(|seat| live.rules.iter().any(|it| it.lone_last_member() == Some(seat.name)));
+        let vault = self.account.vault;
+        let lack = (!is_seated).then(|| {
+            anyhow!(
+                "no rule of {vault} ends with a key that the gate has, so it approves no new transfer. Rotate \
+                 the vault to the key that `quorate-gate key` prints, and restart the gate if that key is new"
+            )
+        });
+        self.relay.tell_change(told, lack.as_ref(), &format!("the gate has its key for {vault}"));
+        self.post_seat(is_seated);
     }
 
     pub async fn decide(self: Arc<Self>) {

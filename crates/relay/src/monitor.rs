@@ -29,6 +29,8 @@ pub(crate) struct Board {
     cannot_send: bool,
     /// Whether the gate had every epoch, the live policy and every stop.
     is_taught: bool,
+    /// Whether no live rule ends with a key of the gate.
+    lacks_key: bool,
     /// Why each reference that is tracked has not been signed.
     pub reasons: BTreeMap<Reference, String>,
     /// For each decision that only the gate holds up, since when.
@@ -53,6 +55,11 @@ impl Lane {
             is_taught;
     }
 
+    pub(crate) fn post_seat(&self, is_seated: bool) {
+        self.relay.boards.lock().expect(POISON).entry(self.account.vault).or_default().lacks_key =
+            !is_seated;
+    }
+
     pub(crate) fn post_payments(&self, sender: &Sender, has_failed: bool) {
         let mut boards = self.relay.boards.lock().expect(POISON);
         let board = boards.entry(self.account.vault).or_default();
@@ -72,8 +79,10 @@ impl Monitored for Relay {
             let boards = self.boards.lock().expect(POISON);
             let has_failed = boards.values().any(|it| it.cannot_decide || it.cannot_send);
             let is_behind = boards.values().any(|it| !it.is_taught);
-            has_failed
-                .then_some("a vault cannot be served, and the log says why")
+            let lacks_key = boards.values().any(|it| it.lacks_key);
+            lacks_key
+                .then_some("a vault's rules name no key that the gate has, and the log says which")
+                .or(has_failed.then_some("a vault cannot be served, and the log says why"))
                 .or(is_behind.then_some("the gate has not caught up with a vault"))
         }
     }

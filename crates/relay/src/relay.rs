@@ -159,13 +159,13 @@ impl Relay {
     }
 
     fn start(self: &Arc<Self>, overview: &Overview, chain: u64, tasks: &mut JoinSet<()>) {
-        let mut lanes = BTreeMap::new();
+        let (mut lanes, keys) = (BTreeMap::new(), Arc::<[_]>::from(&overview.keys[..]));
         for &account in &overview.accounts {
             let lane = Arc::new(Lane::new(self.clone(), account, chain));
             lanes.insert(account.vault, lane.clone());
             tasks.spawn(lane.clone().decide());
             lane.post_lessons(false);
-            tasks.spawn(lane.clone().teach());
+            tasks.spawn(lane.clone().teach(keys.clone()));
             if chain != NO_CHAIN {
                 tasks.spawn(lane.send());
             }

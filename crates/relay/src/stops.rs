@@ -28,12 +28,9 @@ pub(crate) struct Search {
 
 impl Search {
     /// Once this has returned, the gate has seen every stop from before it began.
-    pub async fn round(&mut self, lane: &Lane) -> Result<()> {
+    pub async fn round(&mut self, lane: &Lane, generation: Option<GenerationId>) -> Result<()> {
         let (client, vault) = (&lane.relay.client, lane.account.vault);
-        let basis = Some((
-            lane.courier.standing().await?.birth,
-            client.committee(vault).await?.generation_id,
-        ));
+        let basis = Some((lane.courier.standing().await?.birth, generation));
         if self.basis != basis {
             *self = Self { basis, ..Self::default() };
         }

@@ -119,8 +119,8 @@ fn run(Args { config, mut command }: Args) -> Result<()> {
     let settings: Settings = read_toml(&config)?;
     ensure!(
         settings.keys.is_none(),
-        "the gate's key as a member is now made in its token, so delete `keys` from {}. Then run \
-         `quorate-gate key`, and put the key that it prints in place of the old one with `quorate key replace`",
+        "the gate's key as a member is now made in its token, so delete `keys` from {}. The vaults must first \
+         rotate to the new key, so keep the old gate running, and follow \"Upgrading a gate\" in docs/operations.md",
         config.display()
     );
     if let Command::Add { vaults, pins: Some(path) } = &mut command {

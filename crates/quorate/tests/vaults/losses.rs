@@ -1,6 +1,6 @@
 //! The fleet restarts or is restored, and the gate's record may be lost with it.
 
-use crate::rig::{ETH, Rig, until, with_tools};
+use crate::rig::{ETH, GATES_KEY, Rig, until, with_tools};
 use quorate_protocol::Choice;
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
@@ -40,6 +40,26 @@ fn a_restored_vault_pays_again_and_keeps_what_an_idle_gate_had_learned() {
     assert_eq!(rig.await_status("stopped", "never paid, since ann stopped it"), 8);
     rig.desk.json(&format!("{OPEN} --rule small --reference w-1"));
     assert_eq!(rig.await_status("w-1", "is paid by"), 0);
+}
+
+#[test]
+fn the_relay_is_unhealthy_while_a_vault_names_no_key_that_the_gate_has() {
+    let mut rig = Rig::new(2, "");
+    rig.start_relay("");
+    await_health(&rig);
+    rig.desk.ok(&with_tools("quorate-gate key --new > heir.pub"));
+    let change = "--rekey gate=heir.pub --policies . --approve -k ann.key";
+    rig.desk.json(&with_tools(&format!("quorate rotation propose v1 {change} {GATES_KEY}")));
+    until("sickness", || {
+        let (_, said) = rig.desk.run(&format!("curl -si {}/healthz", rig.relay_url()));
+        (said.contains(" 503 ") && said.contains("no key that the gate has"))
+            .then_some(())
+            .ok_or(said)
+    });
+    rig.await_line("relay", "no rule of v1 ends with a key that the gate has");
+    assert!(!rig.desk.read("relay.log").contains("no rule of v0"));
+    rig.start_gate();
+    await_health(&rig);
 }
 
 #[test]
