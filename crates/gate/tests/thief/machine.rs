@@ -12,23 +12,27 @@ use std::cell::Cell;
 use std::path::PathBuf;
 use std::{fs, rc::Rc};
 
+const EARLY: &str = "died before its commit";
+const AS_MEMBER: &str = "died at a vote or a voucher";
+const LATE: &str = "died after its commit";
+
 pub struct Device {
     pub keys: Vec<(AssetKey, SigningKey)>,
     mark: Cell<Option<Hash>>,
     /// The gate dies after so many more steps of the token.
     pub steps_left: Cell<Option<u32>>,
-    /// Whether its last death came after its commit.
-    pub died_late: Cell<bool>,
+    /// Where it last died.
+    pub death: Cell<&'static str>,
 }
 
 #[derive(Clone)]
 pub struct FakeToken(pub Rc<Device>);
 
 impl FakeToken {
-    fn step(&self, is_late: bool) -> Result<()> {
+    fn step(&self, death: &'static str) -> Result<()> {
         let left = self.0.steps_left.take();
         self.0.steps_left.set(left.and_then(|it| it.checked_sub(1)));
-        self.0.died_late.set(is_late);
+        self.0.death.set(death);
         ensure!(left != Some(0), "killed");
         Ok(())
     }
@@ -40,7 +44,7 @@ impl Token for FakeToken {
     }
 
     fn sign(&self, genesis: Hash, digest: &[u8; 32]) -> Result<[u8; 64]> {
-        self.step(false)?;
+        self.step(EARLY)?;
         let (_, secret) = self.0.keys.iter().find(|it| it.0.genesis == genesis).unwrap();
         let low: Signature = secret.sign_prehash(digest)?;
         // A real token gives the higher value of `s` half the time.
@@ -53,17 +57,18 @@ impl Token for FakeToken {
     }
 
     fn sign_as_member(&self, _: &PublicKey, message: &[u8]) -> Result<quorate_crypto::Signature> {
+        self.step(AS_MEMBER)?;
         Ok(key(GATE).sign(message))
     }
 
     fn mark(&self) -> Result<Option<Hash>> {
-        self.step(false).map(|()| self.0.mark.get())
+        self.step(EARLY).map(|()| self.0.mark.get())
     }
 
     fn set_mark(&self, mark: Hash) -> Result<()> {
-        self.step(true)?;
+        self.step(LATE)?;
         self.0.mark.set(Some(mark));
-        self.step(true)
+        self.step(LATE)
     }
 }
 
@@ -90,9 +95,9 @@ impl Machine {
                 secret,
             )
         });
-        let (mark, steps_left, died_late) = Default::default();
+        let (mark, steps_left, death) = Default::default();
         let folder = tempfile::tempdir().unwrap();
-        let unused = FakeToken(Device { keys: Vec::new(), mark, steps_left, died_late }.into());
+        let unused = FakeToken(Device { keys: Vec::new(), mark, steps_left, death }.into());
         Record::create(&folder.path().join("record"), &unused, fleet.now(), false).unwrap();
         let token =
             FakeToken(Device { keys: keys.into(), ..Rc::into_inner(unused.0).unwrap() }.into());
@@ -111,9 +116,9 @@ impl Machine {
             Ok(mut answers) => answers.pop(),
             Err(fault) => {
                 assert_eq!(fault.to_string(), "killed", "{fault:#}");
-                let died_late = self.token.0.died_late.get();
+                let death = self.token.0.death.get();
                 self.restart(fleet);
-                self.token.0.died_late.set(died_late);
+                self.token.0.death.set(death);
                 None
             }
         }

@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use story::Story;
 
 /// Each of these must have happened in some run, or the seeds have stopped reaching it.
-const CASES: [&str; 22] = [
+const CASES: [&str; 23] = [
     "paid the coin",
     "paid a token",
     "paid after a wait",
@@ -43,6 +43,7 @@ const CASES: [&str; 22] = [
     "held by a limit",
     "stopped",
     "died before its commit",
+    "died at a vote or a voucher",
     "died after its commit",
     "refused an old record",
 ];

@@ -465,7 +465,8 @@ impl Story {
         self.withdraw(id);
         if self.chance(2) {
             let ended = Vec::from_iter(self.fetch(id));
-            self.show(vault, (ended, Vec::new()), true);
+            // A repeated open may be of the other vault.
+            self.show(self.judge.decisions[&id].vault, (ended, Vec::new()), true);
         }
         self.roll_back();
         if self.chance(2) {
@@ -554,7 +555,7 @@ impl Story {
         match trick {
             Some(1) => self.sleep(1200),
             Some(2) => read = self.attestations[vault].choose(&mut self.rng).cloned(),
-            Some(3..) => self.machine.token.0.steps_left.set(Some(self.rng.random_range(0..4))),
+            Some(3..) => self.machine.token.0.steps_left.set(Some(self.rng.random_range(0..5))),
             _ => {}
         }
         let verdicts = read.map(|(attestation, read)| self.act(vault, work, attestation, &read));
@@ -662,12 +663,7 @@ impl Story {
         certificates: &[Certificate],
         read: &Read,
     ) -> Vec<Verdict> {
-        let is_late = self.machine.token.0.died_late.get();
-        self.judge.cases.insert(if is_late {
-            "died after its commit"
-        } else {
-            "died before its commit"
-        });
+        self.judge.cases.insert(self.machine.token.0.death.get());
         for reference in certificates.iter().filter_map(|it| it.open.body.reference.clone()) {
             if let Some(api::Reply::Found(Some(fate))) =
                 self.ask(api::Request::Find { vault: self.fleet.name(vault), reference })

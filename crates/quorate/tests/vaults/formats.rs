@@ -1,7 +1,7 @@
 //! Today's gate goes on from the record and the token of each release. See `../fixtures/README.md`.
 
 use crate::desk::Desk;
-use crate::rig::{GATES_KEY, await_line, start, until, with_tools};
+use crate::rig::{ETH, GATES_KEY, Rig, as_tokens_user, await_line, start, until, with_tools};
 use serde_json::Value;
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v8-users/files.tar.xz");
@@ -54,4 +54,21 @@ fn the_gate_still_vouches_for_what_it_paid_and_for_what_was_stopped() {
         let (code, said) = desk.run(&format!("{QUORATE} payment hot late --relay {relay}"));
         (code == 8 && said.contains("bob stopped it")).then_some(()).ok_or(said)
     });
+}
+
+/// The key of 0.10.0 was in a file, so an upgraded gate has that release's votes in its record and lacks their key.
+#[test]
+fn the_gate_pays_what_it_approved_under_a_key_that_it_no_longer_has() {
+    let mut rig = Rig::new(1, "");
+    rig.start_relay("--confirmations 1");
+    rig.open("unfunded", "200 ETH");
+    rig.await_status("unfunded", "has too little");
+    rig.gate = None;
+    rig.replace_gates_key("");
+    as_tokens_user(&rig.desk, "destroy");
+
+    rig.start_gate();
+    rig.fund(rig.accounts[0], 300 * ETH);
+    assert_eq!(rig.await_status("unfunded", "is paid by"), 0);
+    assert_eq!(rig.received(None), 200 * ETH);
 }

@@ -308,6 +308,13 @@ pub fn make_token(desk: &Desk) {
     desk.ok(&with_tools("quorate-gate init && quorate-gate key > gate.pub"));
 }
 
+/// Builds `token_user.c` and runs it on the first key as a member that the token has had.
+pub fn as_tokens_user(desk: &Desk, deed: &str) -> String {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/vaults/token_user.c");
+    let library = "-L/usr/lib/softhsm -Wl,-rpath,/usr/lib/softhsm -lsofthsm2";
+    desk.ok(&with_tools(&format!("cc -o user '{source}' {library} && ./user {deed}")))
+}
+
 pub fn with_tools(command: &str) -> String {
     format!("export SOFTHSM2_CONF=$PWD/softhsm2.conf PATH={TOOLS}:$PATH; {command}")
 }

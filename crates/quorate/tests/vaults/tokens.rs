@@ -1,7 +1,7 @@
 //! The gate's commands on a token that is interrupted, fails for a moment, or counts wrong PINs.
 
 use crate::desk::Desk;
-use crate::rig::{make_token, with_tools};
+use crate::rig::{as_tokens_user, make_token, with_tools};
 use quorate_crypto::Hash;
 
 const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/vaults/faulty_token.c");
@@ -56,6 +56,14 @@ fn a_new_member_key_that_is_killed_at_any_write_leaves_one_that_signs() {
         assert_ne!(new, desk.read("gate.pub"), "at {moment}");
         assert_eq!(desk.ok(&with_tools("quorate-gate key")), new, "at {moment}");
     }
+}
+
+/// Two gates could otherwise be one member, and each pay every reference.
+#[test]
+fn the_pin_does_not_get_the_member_key_out_of_the_token() {
+    let said = as_tokens_user(&desk(), "extract");
+    // CKR_ATTRIBUTE_SENSITIVE, CKR_KEY_UNEXTRACTABLE, and twice CKR_ACTION_PROHIBITED.
+    assert_eq!(said.trim(), "read 0x11, wrap 0x6a, change 0x1b, copy 0x1b");
 }
 
 #[test]
