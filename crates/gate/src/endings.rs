@@ -33,10 +33,8 @@ impl Gate {
             Verdict::Dropped
         } else if let Some(who) = certificate.stopper().filter(|_| !planted!("gate-forgets-a-stop"))
         {
-            match is_own || last.is_some_and(|it| self.file_keys.contains(&it)) {
-                true => self.give_up(case, reference, format!("{who} stopped it"))?,
-                false => Verdict::Dropped,
-            }
+            // No gate has paid a stopped decision, so it does not matter whose key its rule ends with.
+            self.give_up(case, reference, format!("{who} stopped it"))?
         } else if matches!(certificate.outcome, Outcome::Withdrawn | Outcome::Expired) {
             // The service has freed the reference, so another decision may yet pay it.
             Verdict::Dropped

@@ -13,7 +13,7 @@ use quorate_gate_api::{
 use quorate_planted::planted;
 use quorate_protocol::Name;
 use quorate_protocol::proof::Trust;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 
 /// How many challenges may await their answers. The oldest makes way for a new one.
@@ -48,8 +48,6 @@ pub struct Gate {
     pub(crate) token: Box<dyn Token>,
     /// Its token's, of which there is at least one.
     pub(crate) member_keys: Vec<PublicKey>,
-    /// Those from before the token had any. Another gate may have had them too.
-    pub(crate) file_keys: BTreeSet<PublicKey>,
     pub(crate) vaults: BTreeMap<Name, Vault>,
     challenges: VecDeque<Challenge>,
 }
@@ -71,9 +69,8 @@ impl Gate {
         let vault = |key: crate::AssetKey| Ok((key.vault, Vault::new(key, &record)?));
         let vaults = token.keys().into_iter().map(vault).collect::<Result<_>>()?;
         let (birth, clock) = (record.birth()?, Clock::new(clock, &record)?);
-        let file_keys = record.file_keys()?;
         let context = Context { record, birth, clock, roster, verifier: BulkVerifier::default() };
-        Ok(Self { context, token, member_keys, file_keys, vaults, challenges: VecDeque::new() })
+        Ok(Self { context, token, member_keys, vaults, challenges: VecDeque::new() })
     }
 
     /// Answers each request in turn. If this fails, the gate must be dropped, and nobody gets an answer.

@@ -19,7 +19,6 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, params};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -166,17 +165,6 @@ impl Record {
 
     pub(crate) fn set_steady_ms(&self, steady_ms: Millis) -> Result<()> {
         self.set_fact("steady_ms", &steady_ms)
-    }
-
-    /// The keys as a member with which release 0.10.0 last vouched in this record. They were in no token.
-    pub(crate) fn file_keys(&self) -> Result<BTreeSet<PublicKey>> {
-        if let Some(known) = self.fact("file_keys")? {
-            return Ok(known);
-        }
-        let sql = "SELECT json_quote(part.value) FROM fates, json_tree(fates.json) AS part
-            WHERE fates.rowid IN (SELECT max(rowid) FROM fates GROUP BY genesis) AND part.key = 'key'";
-        let found = BTreeSet::from_iter(self.all(sql, [])?);
-        self.set_fact("file_keys", &found).map(|()| found)
     }
 
     /// The key whose vouchers count for a vault, as of the newest epoch that the gate has seen.

@@ -25,7 +25,7 @@
 
 | Point | Answer |
 |---|---|
-| A stop of a decision under the old key was dropped, and not sealed | True, and it showed on real processes. The record now notes once which keys 0.10.0 last vouched with, and seals their stops |
+| A stop of a decision under the old key was dropped, and not sealed | True, and it showed on real processes. The first cure noted which keys 0.10.0 had last vouched with, and [missed some](y217-an-upgraded-gate-dropped-a-stop.md). The gate now seals every stop of a transfer |
 | A `never` from when two gates shared the file is vouched anew under the token's key | True. The record cannot know whether a second gate existed, so what it has from before is as good as the file was secret |
 | A vault that changes to another gate leaves its record behind | True before as well. The new gate takes a reference that the fleet has freed for new, as after a lost record. The threat model now says so |
 | A batch could hide a vote on a decision | Nodes take no such vote in a batch |

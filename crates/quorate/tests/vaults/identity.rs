@@ -32,6 +32,22 @@ fn a_gate_whose_key_is_replaced_pays_what_it_had_approved_and_vouches_anew() {
     assert!(rig.desk.read("all.jsonl").contains("\n{\"policy\":\"chain = 31337"));
 }
 
+/// As after an upgrade from 0.10.0, whose key was in a file. Nothing in the record names that key.
+#[test]
+fn a_stop_under_a_key_that_was_never_in_the_token_is_vouched_for() {
+    let mut rig = Rig::new(1, "");
+    rig.desk.json("quorate key generate file.key");
+    let keys = "--policies . -k ann.key";
+    rig.desk.json(&format!("quorate key replace gate.pub file.pub {keys} -k file.key"));
+    let transfer = "--pay '1 ETH' --to Acme --rule slow --reference w-1 --policies .";
+    rig.desk.json(&format!("quorate decision open v0 {transfer} -k backend.key"));
+    rig.desk.json(&format!("quorate decision stop v0 --reference w-1 {keys}"));
+    rig.desk
+        .json(&with_tools(&format!("quorate key replace file.pub gate.pub {keys} {GATES_KEY}")));
+    rig.start_relay("--confirmations 1");
+    assert_eq!(rig.await_status("w-1", "never paid, since ann stopped it"), 8);
+}
+
 /// The second gate has a token, a record, a relay and a funded account of its own, and a copy of every other file.
 #[test]
 fn two_gates_cannot_be_one_member_and_so_do_not_both_pay_one_reference() {
