@@ -11,6 +11,7 @@ use futures_util::future::{LocalBoxFuture, join_all};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt};
 use quorate_client::{Client, Feed, FeedOptions, Permit};
+use quorate_client_core::Moment;
 use quorate_client_core::feed::Footing;
 use quorate_crypto::BulkVerifier;
 use quorate_programs::{Command, Guard, OwnChild};
@@ -320,7 +321,8 @@ struct Shell<'a, H> {
     stays: Stays,
     program: &'a Program,
     prover: &'a Prover<'a, H>,
-    footing: &'a Footing,
+    /// It reaches up to a [number of the machine's](Machine::next_number).
+    footing: &'a Footing<u64>,
     /// For each shard.
     turns: &'a [Semaphore],
     tasks: FuturesUnordered<LocalBoxFuture<'a, Event>>,
@@ -520,13 +522,13 @@ impl<'a, H: Host> Shell<'a, H> {
     fn ask(&mut self, asked: BTreeMap<ShardId, Vec<Name>>) {
         let prover = self.prover;
         for (shard, all) in asked {
-            let footing = self.check_footing(shard).boxed_local().shared();
+            let check = self.check_footing(shard).boxed_local().shared();
             for names in all.chunks(MAX_ATTESTED) {
                 self.permits.extend(names.iter().map(|it| (*it, Permit::begin())));
                 let together = prover.attest(names.to_vec()).boxed_local().shared();
                 for &committee in names {
-                    let word =
-                        unless_lost(prover.word(committee, together.clone()), footing.clone());
+                    let check = self.unless_confirmed(shard, committee, check.clone());
+                    let word = unless_lost(prover.word(committee, together.clone()), check);
                     self.spawn(word.map(move |it| Event::Word(committee, it)));
                 }
             }
@@ -535,12 +537,27 @@ impl<'a, H: Host> Shell<'a, H> {
 
     /// Asks whether the shard lacks outcomes that the feed has shown.
     fn check_footing(&self, shard: ShardId) -> impl Future<Output = Footed> + use<'a, H> {
-        let (host, footing) = (self.host, self.footing);
+        let (host, footing, reach) = (self.host, self.footing, self.machine.next_number());
         let place = self.machine.bookmarks().get(&shard).copied();
         async move {
             let Some(place) = place else { return Ok(None) };
-            let has_lost = footing.has_lost(&host.client().reader(), shard, place).await?;
+            let has_lost = footing.ask(&host.client().reader(), shard, place, reach).await?;
             Ok(has_lost.then_some(GoneBack(shard)))
+        }
+    }
+
+    /// An answer counts for all that was read before it was asked for, wherever the bookmark has moved since. If a
+    /// permit has no room for both questions, the next one then needs only the attestation.
+    fn unless_confirmed<F: Future<Output = Footed>>(
+        &self,
+        shard: ShardId,
+        committee: Name,
+        check: F,
+    ) -> impl Future<Output = Footed> + use<'a, H, F> {
+        let (footing, last) = (self.footing, self.machine.last_ready(committee));
+        async move {
+            let is_enough = |reach| last.is_none_or(|it| it < reach);
+            if footing.stands(shard, Moment::now(), is_enough) { Ok(None) } else { check.await }
         }
     }
 

@@ -8,7 +8,7 @@
 
 **Cause.** only `Word::is_beyond` stops a payment that is in hand, and it compares generations. At a gap the executor notes the loss, but lets that shard's lanes run. Lanes also start before their shard's first page.
 
-**Fix.** After an attestation that allows a payment, the executor and the libraries' payer ask the feed for the gap after their bookmark, in `feed/footing.rs`. The answer counts for a second, or until the bookmark moves. That covers proofs in hand, lanes that start before their first page, and a reader that hangs on a connection which the resume has cut.
+**Fix.** After an attestation that allows a payment, the executor and the libraries' payer ask the feed for the gap after their bookmark, in `feed/footing.rs`. The answer counts for a second, and only for [what was read before it](y218-an-executor-starved-on-a-slow-link.md). That covers proofs in hand, lanes that start before their first page, and a reader that hangs on a connection which the resume has cut.
 The executor also starts nothing of a shard whose feed has told of a loss. And a page that takes its reader back ends `--allow-gaps`, which had known a new loss only by a new generation.
 
 | Option | Verdict |

@@ -18,48 +18,41 @@ const STRETCH: Millis = 5;
 const LONGEST_LIFE_MS: Millis = 10 * PERMIT_MS;
 
 #[derive(Clone, Copy)]
-struct Confirmation {
-    place: Bookmark,
+struct Confirmation<R> {
+    reach: R,
     asked: Moment,
     life_ms: Millis,
 }
 
-/// The place that each shard has last confirmed. A payer that works through a backlog asks about once a second.
-pub struct Footing {
+/// What each shard has last confirmed. A payer that works through a backlog asks about once a second.
+///
+/// `R` is the payer's own measure of how far it had read when it asked.
+pub struct Footing<R> {
     selection: Selection,
-    confirmed: Mutex<BTreeMap<ShardId, Confirmation>>,
+    confirmed: Mutex<BTreeMap<ShardId, Confirmation<R>>>,
 }
 
-impl Footing {
+impl<R: Copy> Footing<R> {
     /// For the bookmarks of a feed with this selection.
     pub fn new(selection: Selection) -> Self {
         let selection = Selection { proofs: false, times: false, ..selection };
         Self { selection, confirmed: Mutex::default() }
     }
 
-    /// Like [`Self::ask`], unless the shard has just confirmed that place.
-    pub async fn has_lost(
-        &self,
-        reader: &Reader<impl Service>,
-        shard: ShardId,
-        after: Bookmark,
-    ) -> Result<bool, Error> {
+    /// Whether the shard has just confirmed a place that `is_enough`, so that there is no need to [ask](Self::ask).
+    pub fn stands(&self, shard: ShardId, now: Moment, is_enough: impl FnOnce(R) -> bool) -> bool {
         let confirmed = self.confirmed().get(&shard).copied();
-        if confirmed.is_some_and(|it| {
-            it.place == after && reader.service.now().ms_since(it.asked) < it.life_ms
-        }) || planted!("payer-believes-its-generation")
-        {
-            return Ok(false);
-        }
-        self.ask(reader, shard, after).await
+        confirmed.is_some_and(|it| is_enough(it.reach) && now.ms_since(it.asked) < it.life_ms)
+            || planted!("payer-believes-its-generation")
     }
 
-    /// Whether the feed tells of a loss to a reader that stands at `after`.
+    /// Whether the feed tells of a loss to a reader that stands at `after`, which is as far as `reach`.
     pub async fn ask(
         &self,
         reader: &Reader<impl Service>,
         shard: ShardId,
         after: Bookmark,
+        reach: R,
     ) -> Result<bool, Error> {
         let (selection, asked) = (self.selection.clone(), reader.service.now());
         let query = FeedQuery { shard, selection, after: Some(after), ..FeedQuery::default() };
@@ -68,12 +61,12 @@ impl Footing {
             (PERMIT_MS + STRETCH * reader.service.now().ms_since(asked)).min(LONGEST_LIFE_MS);
         match has_lost {
             true => self.confirmed().remove(&shard),
-            false => self.confirmed().insert(shard, Confirmation { place: after, asked, life_ms }),
+            false => self.confirmed().insert(shard, Confirmation { reach, asked, life_ms }),
         };
         Ok(has_lost)
     }
 
-    fn confirmed(&self) -> MutexGuard<'_, BTreeMap<ShardId, Confirmation>> {
+    fn confirmed(&self) -> MutexGuard<'_, BTreeMap<ShardId, Confirmation<R>>> {
         self.confirmed.lock().expect("no holder of this lock panics")
     }
 }

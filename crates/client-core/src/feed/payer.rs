@@ -66,7 +66,7 @@ fn explained(
 
 /// Hands over each committee's approvals in order. One that is frozen or silent keeps no other waiting.
 pub struct Payer {
-    footing: Footing,
+    footing: Footing<Bookmark>,
     options: PayerOptions,
     committees: Arc<Committees>,
     places: BTreeMap<ShardId, Place>,
@@ -393,8 +393,8 @@ impl Payer {
         let wait = Word::of(&committee.head(), live, &reader.learned())?.wait(Some(&after));
         let has_lost = match wait {
             Some(Wait::Thaw) => return Ok(Reading { wait, revocation }),
-            Some(Wait::Feed) => self.footing.ask(reader, shard, after).await?,
-            None => self.footing.has_lost(reader, shard, after).await?,
+            None if self.footing.stands(shard, reader.service.now(), |it| it == after) => false,
+            Some(Wait::Feed) | None => self.footing.ask(reader, shard, after, after).await?,
         };
         self.pass(shard, has_lost.then_some(GapCause::Loss))?;
         Ok(Reading { wait: has_lost.then_some(Wait::Feed), revocation })

@@ -170,6 +170,12 @@ impl Lane {
         self.queue.len()
     }
 
+    /// The number of the last approval that its next start can take.
+    pub fn last_ready(&self, rules: &Rules) -> Option<u64> {
+        let first = self.queue.iter().take(rules.proven_ahead);
+        first.filter(|it| it.is_ready()).map(|it| it.number).max()
+    }
+
     pub fn paying_since(&self) -> Option<Millis> {
         if let Step::Paying { since, .. } = self.step { Some(since) } else { None }
     }

@@ -366,6 +366,16 @@ impl Machine {
         self.cx.ledger.bookmarks()
     }
 
+    /// Every approval with a lower number was read at or before the present bookmarks.
+    pub fn next_number(&self) -> u64 {
+        self.cx.ledger.next_number()
+    }
+
+    /// The number of the last approval that can start on the committee's next word.
+    pub fn last_ready(&self, committee: Name) -> Option<u64> {
+        self.lanes.get(&committee)?.last_ready(&self.cx.rules)
+    }
+
     /// The skipped decisions whose references it does not know.
     pub fn blind_skips(&self) -> impl Iterator<Item = (Name, Id)> {
         self.cx.ledger.blind_skips()

@@ -11,6 +11,7 @@ mod rates;
 mod restores;
 mod revoked_votes;
 mod skipped_references;
+mod slow_checks;
 mod stalls;
 mod state;
 mod unmarked;
