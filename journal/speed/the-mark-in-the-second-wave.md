@@ -1,6 +1,6 @@
 # The mark in the second wave
 
-> A calm sealed rotation takes two waves in place of three. That saves 4.6 of 25 ms on 60 simulated nodes, and a wake on every node. Its committee's opens now wait for a synced wave, as they did in 0.9.0.
+> A calm sealed rotation takes two waves in place of three. That saves 4.6 of 25 ms on 60 simulated nodes, and a wake on every node. Five real nodes gain only 2 ms, and stay at 1.4 times 0.9.0. Its committee's opens now wait for a synced wave, as they did in 0.9.0.
 
 ## The problem
 
@@ -20,7 +20,7 @@ The witness decides all this, since it knows the gate's time and the storm. The 
 | Option | Verdict |
 |---|---|
 | Always activate after the first wave | The opens of a storm would again wait for a synced turn, and on slow disks for a slow sync. Seals were built for those |
-| Seal only after a slow gate | It would also save five nodes the activation's commit, about 2 ms. But the first rotation after the disks slow down would hold up its committee for two slow waves |
+| Seal only after a slow gate | It would also save five nodes the activation's commit, which is about 5 ms at the peak. But the first rotation after the disks slow down would hold up its committee for two slow waves |
 | **Let each rotation's own first wave decide** | Chosen |
 | Send the mark beside the announcement, as a wave of its own | It needs no level. But its answers leave before the sync and the others after, so every relay wakes twice as often |
 | Log a deciding vote at once, and not on the beat | It would save up to a beat. The I/O threads and the loop both sleep until the beat, and neither knows which vote decides, so a dozen votes of each rotation would each cost the replicas a sync. Not built |
@@ -38,7 +38,27 @@ These are the mean waits of the last vote in `pace.rs`, in simulated ms. The row
 
 On five nodes the activation's commit takes longer than the second wave, so less is gained.
 
-**Real processes gave no figure.** The shared machine had a load of over 100, and in nine runs at a tenth of the peak the generator was 4 to 18 s late.
+## Five real nodes, against 0.9.0
+
+These are runs in turn on a quiet machine with 32 cores, of `quorate bench workloads/peak.toml --nodes 5 --duration 30`, and of the same with `--signers 200`. The new build had every change up to `71b7e4ac`, and a switch for its last two rows.
+Waits are in ms. A run times about 50 rotations, so their p99 is the longest. No run had a violation.
+
+| | Votes' median | Rotations' median | Rotations' p99 |
+|---|---|---|---|
+| 0.9.0 | 16.2; 14.8; 17.7 | 19.1; 17.4; 20.1 | 129; 167; 45 |
+| **Now** | 17.0; 16.0; 16.6 | 26.9; 26.1; 27.6 | 46; 40; 44 |
+| Activating after the second wave, as before | 16.4; 17.0; 17.0 | 27.4; 28.7; 29.1 | 39; 39; 52 |
+| With no seals | 15.7; 18.0; 16.5 | 20.9; 24.7; 20.7 | 30; 42; 29 |
+| With signers: 0.9.0 | 27.0; 22.9; 33.5 | 31.5; 26.8; 40.7 | 74; 49; 77 |
+| With signers: **now** | 23.9; 26.6; 22.7 | 39.7; 49.2; 37.6 | 96; 135; 57 |
+
+The last run of 0.9.0 with signers was void, for a late generator. Its votes had stalls in all three runs without signers, so its p99s there say nothing of rotations. [Earlier](the-figures-of-0100.md#against-090) they were 21 to 48.
+On the shared machine, nine runs at a tenth of the peak gave no figure, since the generator was 4 to 18 s late.
+
+**The goal of 1.3 times 0.9.0 is missed.** The median is 1.4 times, and with signers 1.3 to 1.6 times, by whether the void run counts. This change gains only about 2 ms here.
+
+**What stands in the way is the activation's commit, and not the waves.** A rotation takes 2.6 ms more than a vote in 0.9.0, about 5 with two waves and no seal, and 10 with a seal. The simulator had put that commit at 2 ms, which was too little for a log under the peak's load.
+With no seals the median is 1.1 times 0.9.0's. So the goal can be had by sealing only while the last gate took longer than a commit. We left that, since the first rotation after the disks slow down would then hold up its committee for both waves, which `the_bystanders_of_a_busy_shard_wait_for_no_sync_and_an_idle_one_seals_nothing` forbids.
 
 ## On 100 machines, marks still had waves of their own
 
