@@ -60,6 +60,9 @@ pub mod since {
     /// A log may begin after a checkpoint that has no state, and replicas tell each other where theirs begin.
     pub const HOLLOW_BASES: Level = 9;
 
+    /// A replica that cannot start may ask its peers for entries from their packs.
+    pub const LOANS_FROM_PACKS: Level = 9;
+
     /// A shard leases its expiries before they are due, and the witnesses gather records for which nothing waits.
     pub const LEASES_AHEAD: Level = 9;
 

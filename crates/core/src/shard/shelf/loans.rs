@@ -1,10 +1,13 @@
-//! The shelf lends a replica the damaged entries that no peer has.
+//! The shelf lends a replica the damaged entries that no peer has, and through it a peer that cannot start.
 
 use super::work::{ShelfJob, Work};
+use crate::frame::Message;
 use crate::host::Host;
+use crate::repair::RepairMessage;
 use crate::shard::{Group, Shard};
 use crate::{Job, Lane};
 use quorate_planted::planted;
+use quorate_protocol::NodeId;
 use quorate_shelf::{Error, List, Shelf};
 use quorate_store::{Supply, Want};
 
@@ -13,6 +16,7 @@ pub(super) struct Loans {
     is_out: bool,
     /// The last job has left something unsupplied.
     has_failed: bool,
+    is_out_for_peer: bool,
 }
 
 impl Shard {
@@ -38,22 +42,48 @@ impl Shard {
 
     pub(super) fn finish_loan(&mut self, host: &mut Host, lent: Vec<(Want, Supply)>, failed: bool) {
         let group = self.group();
-        self.shelf.loans = Loans { is_out: false, has_failed: failed };
+        (self.shelf.loans.is_out, self.shelf.loans.has_failed) = (false, failed);
         // A peer's checkpoint may have replaced the log meanwhile, but no such want outlasts that.
         for (want, supply) in lent {
             host.disk.store.supply(group.id(), &want, supply);
         }
     }
+
+    /// It reads for one peer at a time. Any other asks again.
+    pub fn borrow_for_peer(&mut self, host: &mut Host, peer: NodeId, mut wants: Vec<Want>) {
+        wants.retain(|it| self.has_pack_for(it));
+        let Some(shelf) = host.shelf.shelf.clone().filter(|_| !wants.is_empty()) else { return };
+        if !std::mem::replace(&mut self.shelf.loans.is_out_for_peer, true) {
+            let (group, list) = (self.group(), self.state().shelving().list.clone());
+            let work = Work::LendToPeer { peer, wants };
+            let job = ShelfJob { group, instance: self.instance, shelf, list, work };
+            host.io.outbox.output.jobs.push(Job::of_shelf(Lane::ShelfRead, job));
+        }
+    }
+
+    pub(super) fn finish_loan_to(
+        &mut self,
+        host: &mut Host,
+        to: NodeId,
+        lent: Vec<(Want, Supply)>,
+    ) {
+        self.shelf.loans.is_out_for_peer = false;
+        for (want, supply) in lent {
+            let loan = RepairMessage::LendFromPack(self.group(), want, supply);
+            host.io.outbox.send(to, Message::Repair(Box::new(loan)));
+        }
+    }
 }
 
-/// Reads about a pack's worth of what is wanted. A lost pack does not hide the others.
+/// Reads about `room` bytes of what is wanted. A lost pack does not hide the others.
 pub(super) fn lend(
     shelf: &Shelf,
     group: Group,
     list: &List,
     wants: Vec<Want>,
+    mut room: usize,
 ) -> (Vec<(Want, Supply)>, Option<Error>) {
-    let (mut lent, mut failure, mut room) = (Vec::new(), None, shelf.sizes().pack_bytes);
+    let (mut lent, mut failure) = (Vec::new(), None);
     for want in wants {
         let (mut wanted, mut entries) = (want.entries(), Vec::new());
         while room > 0 && !wanted.is_empty() {

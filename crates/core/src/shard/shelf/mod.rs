@@ -242,6 +242,9 @@ pub(crate) fn finish_shelf_job(host: &mut Host, shards: &mut Shards, done: Shelf
         work::Outcome::Lent(lent) => {
             shard.into_iter().for_each(|it| it.finish_loan(host, lent.clone(), failure.is_some()))
         }
+        work::Outcome::LentToPeer(peer, lent) => {
+            shard.into_iter().for_each(|it| it.finish_loan_to(host, peer, lent.clone()))
+        }
         work::Outcome::Fetched { reader, may_go_on } => reads::finish(host, reader, may_go_on),
     }
 }

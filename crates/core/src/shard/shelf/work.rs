@@ -30,6 +30,7 @@ pub(super) enum Work {
     Look { number: u64, at: RangeInclusive<Index>, log: Snapshot, may_write: bool },
     Fetch { reader: u64, index: Index },
     Lend { wants: Vec<Want> },
+    LendToPeer { peer: NodeId, wants: Vec<Want> },
     Confirm { from: Index, log: Snapshot, copies: Copies },
 }
 
@@ -47,6 +48,7 @@ pub(super) enum Outcome {
     Looked { number: u64, seen_through: Index, tally: Tally },
     Confirmed(Index),
     Lent(Vec<(Want, Supply)>),
+    LentToPeer(NodeId, Vec<(Want, Supply)>),
     Fetched { reader: u64, may_go_on: bool },
 }
 
@@ -87,8 +89,13 @@ impl ShelfJob {
                 (Outcome::Confirmed(super::old::confirm(group, from, &log, &copies)), None)
             }
             Work::Lend { wants } => {
-                let (lent, failure) = super::loans::lend(&shelf, group, &list, wants);
+                let room = shelf.sizes().pack_bytes;
+                let (lent, failure) = super::loans::lend(&shelf, group, &list, wants, room);
                 (Outcome::Lent(lent), failure)
+            }
+            Work::LendToPeer { peer, wants } => {
+                let (lent, failure) = super::loans::lend(&shelf, group, &list, wants, READ_BYTES);
+                (Outcome::LentToPeer(peer, lent), failure)
             }
             Work::Fetch { reader, index } => {
                 let failure = shelf.fetch(group.shard, &list, index).err();

@@ -7,6 +7,7 @@ use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::*;
 use quorate_sim::{Lane, Stores, operator};
 use quorate_store::{Disk, Options, Scrub, SimDisk, Store};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const LONG_WINDOW_MS: u64 = 86_400_000;
@@ -214,4 +215,70 @@ fn a_certificate_is_given_though_its_votes_lie_in_more_of_the_shelf_than_the_cac
         assert_eq!((&given.approvals, &given.voted_ms), (&fresh.approvals, &fresh.voted_ms));
     }
     assert!(script.world.ids().any(|id| script.world.metrics(id).unwrap().shelf_fetches >= 24));
+}
+
+/// The replica cannot start, so it has no list of packs, and its checkpoint is from before that pack anyway.
+#[test]
+fn a_replica_that_was_down_gets_a_damaged_entry_that_its_peers_have_shelved() {
+    for loses_a_disk in [false, true] {
+        let mut script = ordered(3, None);
+        let item = script.approved(0);
+        script.world.sleep(50);
+        script.cut_power(&[2]);
+        let last = script.stored(2).last_index(0);
+        script.world.sleep(2 * SHELVED_MS);
+        assert!([0, 1].iter().all(|node| script.stored(*node).first_index(0) > last));
+        spoil_approval(&mut script, 2, &item);
+        if loses_a_disk {
+            script.replace_disk(1);
+        }
+        script.set_stores_down([true, true]);
+        script.restart(&[0]);
+        script.start(&[2]);
+        script.world.sleep(10_000);
+        assert!(script.damaged(2) > 0 && !script.world.metrics(2).unwrap().ready);
+
+        script.set_stores_down([false, false]);
+        script.await_that("it is repaired", |it| it.damaged(2) == 0);
+        (0..3).for_each(|node| _ = script.await_standing(node, None));
+        assert_eq!(script.certify(2, &item), Ok(Outcome::Approved));
+        assert!(!script.gaps(0).iter().any(|it| it.cause == GapCause::Loss));
+    }
+}
+
+/// A node is down for a while, and loses these files of a sealed segment that lies after its checkpoint.
+fn return_without(extensions: &[&str], down_ms: u64) -> Script {
+    let mut script = ordered(3, None);
+    script.world.sleep(2000);
+    script.add_history(0, 6);
+    script.cut_power(&[2]);
+    script.world.sleep(down_ms);
+    let disk = script.world.machine(2).disk.clone();
+    let paths = disk.files().into_iter().map(|(path, _)| path).filter(|it| it.starts_with("log/"));
+    let stems =
+        BTreeSet::from_iter(paths.filter_map(|it| it.strip_suffix(".log").map(String::from)));
+    let sealed = stems.iter().nth_back(1).unwrap();
+    extensions.iter().for_each(|it| disk.remove(&format!("{sealed}.{it}")).unwrap());
+    disk.sync_dir("log").unwrap();
+    script.start(&[2]);
+    script.world.sleep(40_000);
+    script
+}
+
+impl Script {
+    fn is_mended(&self, node: NodeId) -> bool {
+        self.damaged(node) == 0 && self.world.metrics(node).unwrap().ready
+    }
+}
+
+#[test]
+fn so_does_one_that_has_lost_a_whole_segment() {
+    assert!(return_without(&["log"], 2 * SHELVED_MS).is_mended(2));
+}
+
+#[test]
+#[should_panic(expected = "open bug Y214")]
+fn so_does_one_that_has_lost_the_checksums_too() {
+    assert!(return_without(&["log", "twin"], 0).is_mended(2));
+    assert!(return_without(&["log", "twin"], 2 * SHELVED_MS).is_mended(2), "open bug Y214");
 }
