@@ -31,6 +31,6 @@ So the test asserted a speed.
 
 A pile-up must begin only once the last has ended, and its proposals need a life that outlasts a stall. We first meant to have the bench hold a storm back until the one before had ended. But `newcomers.toml` overlaps its storms on purpose, and a generator that waits for the system no longer offers the load that it was given.
 
-So the bench is unchanged. The test gives each of the three pile-ups a run of its own on one cluster, with lives of two minutes. Each run goes on from the epoch that the last one left, and must end with one proposal executed and 39 stale. The checker then judges the three histories together.
+So the bench is unchanged. The test gives each of the three pile-ups a run of its own on one cluster, with lives of two minutes. Each run goes on from the epoch that the last one left, and must end with one proposal executed and 39 stale. The checker then judges the three histories together. Another model has checked that this is as strict.
 
 We made those runs by hand, and paused all nodes for 6 or 12 s in each, between 3.5 and 6 s after its start. All 21 pile-ups had one winner and 39 stale proposals, with no violation. The test takes about 30 s. A stall of a minute can still fail it, since a request has that long to be submitted.

@@ -19,7 +19,7 @@ The 29 bytes are the empty batch that a store adds once it is idle. A backup pau
 
 Our first guesses were a checkpoint, a record of outcomes, and the saving of news. None is needed: in these runs the empty batch was all that the witness wrote.
 
-**Fix.** The test repeats the backup until one copies nothing at all, which must happen within 30 backups. The old test was content if one file of the two was spared.
+**Fix.** The test repeats the backup until one copies nothing at all, which must happen within 30 backups. The old test was content if one file of the two was spared. Another model has checked that the new one is as strict.
 
 **The same mistake elsewhere.** The only other test that reads `new_bytes` is in `backup::ages`, and its fleet has sealed files. A search of the tests of real processes found none that waits for the empty batch by the clock.
 
