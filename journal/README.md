@@ -294,6 +294,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y103: with the first leading zone dead, every tick waited for its wave's second try](fleet/bugs/y103-a-climb-into-a-dead-zone.md)
 - [Y145: a restore by 0.10.0 did not serve if most nodes had no replica](fleet/bugs/y145-an-old-restore-without-logs-never-served.md)
 - [Y146: proving closes beside a paused node whose queue of calls is full](fleet/bugs/y146-a-paused-node-with-a-full-queue.md)
+- [Y230: the status advises reviving a node that was removed](fleet/bugs/y230-the-status-advises-reviving-a-removed-node.md): Open. The advised command is refused, and so revives none of the nodes that it names.
 - [Z33: a restored fleet could start empty and healthy](fleet/bugs/z33-a-restored-directory-was-marked-new.md)
 - [Z34: a restore refused a true chain](fleet/bugs/z34-a-restore-refused-a-true-chain.md)
 - [Z35: an old copy passed for the disk, and undid a revocation](fleet/bugs/z35-an-old-copy-passed-for-the-disk.md)
@@ -439,7 +440,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y147: a sound drill with a shelf needed attention](storage/bugs/y147-a-sound-drill-needed-attention.md)
 - [Y173: a store that fails only the reads of packs](storage/bugs/y173-a-store-that-fails-only-reads-of-packs.md): Open. It came with the fix of Y141. Nothing is lost, but packs are put again without end, and the status is slow to recover.
 - [Y174: a paused node costs a prune 30 s for each shard](storage/bugs/y174-a-paused-node-slows-a-prune.md): Open. It came with the fix of Y144.
-- [Y182: a damaged entry is not mended once its peers have moved it to the shelf](storage/bugs/y182-a-shelved-entry-is-not-lent.md): Open, and seen only in the simulator. The cause is read from one trace.
+- [Y182: a damaged entry is not mended once its peers have moved it to the shelf](storage/bugs/y182-a-shelved-entry-is-not-lent.md): Fixed at level 9, unless the node has lost the entries' checksums too (Y214). Its peers now read the packs for a replica that cannot start.
+- [Y231: a chain from after a growth is refused, and the error does not say why](storage/bugs/y231-a-chain-from-after-a-growth-is-refused-obscurely.md): Open. A restored fleet takes only a receipt by a node from the time of its backup. The manual says so, but the error does not.
 - [Z30: A damaged base made a node drop its whole archive](storage/bugs/z30-a-damaged-base-dropped-the-archive.md)
 - [Z31: a backup deleted the last copy of what the shelf had lost](storage/bugs/z31-a-backup-deleted-the-last-copy.md)
 - [Z31, first half: Nodes dropped entries that both stores had lost](storage/bugs/z31-nodes-dropped-what-both-stores-had-lost.md)
@@ -810,6 +812,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y197: after a failure, Python and TypeScript tried the dead machine's other nodes](clients/bugs/y197-the-next-node-was-on-the-dead-machine.md)
 - [Y198: a needless copy left a refusal unsettled for the open's whole life](clients/bugs/y198-a-copy-left-a-refusal-unsettled.md)
 - [Y209: a balancer hides a committee from the feed with a narrower token](clients/bugs/y209-a-narrower-token-hides-a-committee.md): Open. A signed page does not say whose token it was cut down for. It is a way round the fix of Z53.
+- [Y218: an executor on a slow link paid nothing while approvals kept coming](clients/bugs/y218-an-executor-starved-on-a-slow-link.md): The feed's confirmation counted only while the bookmark stood still. It now counts for every approval that was read before it. No release had this bug.
 - [Z1: A stopped decision was paid on the receipt of a node that had left](clients/bugs/z1-a-departed-nodes-receipt-was-paid.md)
 - [Z50: an edited export is called complete, though it lacks an approval](clients/bugs/z50-an-edited-export-lacks-an-approval.md): Fixed for a minority of wrong clocks. A list that was signed under one fast clock, beside one dead node, vouched for a time that had yet to come. It now signs the time of the log.
 - [Z51: an open that was called refused ran later](clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md): A client took its first attempt for the only copy, though a balancer may have repeated it. A stream now carries no write until it is too late to repeat the stream, and an answer over HTTP/1.1 shows whether anything has read it on the way.
@@ -840,6 +843,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y155: a series of exports counted the voucher of a revoked gate's key](payments/bugs/y155-a-series-of-exports-across-a-revoked-gate-key.md): What `verify` counted depended on the order of the files, which was a way round the fix of Z13. It now judges vouchers once all files are read.
 - [Y156: a rotation swaps the gate for another member, and no review warns](payments/bugs/y156-the-gate-is-swapped-for-a-person.md): Open. It is a way round the fix of Z11.
 - [Y157: two rotations take the gate out of a tier, and the second has no warning](payments/bugs/y157-the-gate-is-dropped-in-two-steps.md): Open. It is a way round the fix of Z11.
+- [Y217: an upgraded gate dropped a stop, and paid that reference after a restore](payments/bugs/y217-an-upgraded-gate-dropped-a-stop.md): The gate guessed its keys of 0.10.0 from its vouchers, and sealed only the stops under those. It now seals every stop of a transfer. No release had this bug.
+- [Y223: the gate's upgrade paid nothing for a whole time lock](payments/bugs/y223-the-gates-upgrade-paid-nothing-for-a-time-lock.md): Fixed. The steps swapped the gate before the rotation, and the relay's health did not show that the gate had no key of the vault.
+- [Y224: going back with a gate was said to lose nothing](payments/bugs/y224-going-back-with-a-gate-was-said-to-lose-nothing.md): Fixed in the manual, which now gives the steps and their price. The cure of Z5 had changed both, and also what `--revoke` does at the upgrade.
 - [Z1: The gate paid a stopped transfer on a departed node's receipt](payments/bugs/z1-the-gate-paid-a-stopped-transfer.md)
 - [Z2: An interrupted `add` left an address that could not pay, or stopped the gate](payments/bugs/z2-an-interrupted-add.md)
 - [Z3: the advice for a hold paid twice](payments/bugs/z3-the-advice-for-a-hold-paid-twice.md)
@@ -895,7 +901,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Small costs of a request and an entry](speed/small-costs.md): Local changes gain 1% of the loop at most. The profile from which a redesign should start.
 - [What streams and certificates cost](speed/stream-cost.md): What streams and certificates cost, and what was cut.
 - [The figures of 0.10.0](speed/the-figures-of-0100.md): Against 0.9.0, the peak gives 1.16 times the decisions per core where the goal was 1.4. Storms and regions are quicker, but calm rotations are slower, and 3,000 nodes on one machine are much slower.
-- [The mark in the second wave](speed/the-mark-in-the-second-wave.md): A calm sealed rotation takes two waves in place of three. That saves 4.6 of 25 ms on 60 simulated nodes, and a wake on every node. Its committee's opens now wait for a synced wave, as they did in 0.9.0.
+- [The mark in the second wave](speed/the-mark-in-the-second-wave.md): A calm sealed rotation takes two waves in place of three. That saves 4.6 of 25 ms on 60 simulated nodes, and a wake on every node. Five real nodes gain only 2 ms, and stay at 1.4 times 0.9.0. Its committee's opens now wait for a synced wave, as they did in 0.9.0.
 - [The shelf at the peak](speed/the-shelf-at-the-peak.md): Opens stalled because outcomes left memory by a timer, before the index had them. They now stay until it has them, and an open's p99 with a shelf is 66 ms, not 17 s. The shelf's own threads take 4% of the CPU, which is near their limit. The whole cost is 9 to 12%, and a vote's p99 is 20 ms longer, so both goals were missed. With the looks of level 9, a shelf adds 8 to 15% to the CPU, and under a fifth to the p99.
 - [Three regressions from 0.7.0](speed/three-regressions.md): A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` did not repeat, and was probably the generator's.
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
@@ -916,6 +922,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y183: since 0.10.0, a founding takes twice the waves](speed/bugs/y183-a-founding-takes-two-gates.md): Fixed. Each new shard had a second record witnessed just after its first ones, when the nodes had stopped resting.
 - [Y189: every witness read its whole store back twice a minute](speed/bugs/y189-every-witness-reread-its-store-twice-a-minute.md): Mended. In a fleet of over 64 nodes, passes over the witness's store now lie up to ten minutes apart.
 - [Y190: a new leader's first gate queued behind a storm](speed/bugs/y190-a-new-leader-queued-behind-a-storm.md): Mended before any release. That gate now passes the collector's window at once.
+- [Y233: in an overload, votes wait three times as long as in 0.10.0](speed/bugs/y233-votes-wait-longer-in-an-overload.md): Open. The nodes finish as many decisions or more, but a vote's p99 is longer. The cause is not traced.
+- [Y234: a starved leader with little to do can stay for over eight seconds](speed/bugs/y234-a-starved-leader-with-little-to-do-stays.md): Open. The manual says that it leaves after about two seconds. Release 0.10.0 left after 0.4 to 1.1 s.
 - [Z80: nearly every expiry makes every node sync](speed/bugs/z80-every-expiry-makes-every-node-sync.md): Fixed at level 9. A lease that was taken after an expiry seldom covered the shard's next one. At the peak, nodes with no replica took 67 of 98 cores.
 - [Z81: leaders hand over where all machines fare alike](speed/bugs/z81-leaders-hand-over-by-noise.md): A pressed leader picked whichever follower looked best at that instant. It now compares what has lasted.
 - [Z82: a request stayed with a dead replica](speed/bugs/z82-a-request-stays-with-a-dead-replica.md): A request that had moved twice stayed with its third node, even if that was silent. A small one now leaves whenever some other node answers.
@@ -1003,3 +1011,5 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [X9: Tests of wrong clocks failed now and then, on a process id that came round again](testing/bugs/x9-faketime-fails-on-a-reused-pid.md)
 - [X10: A Python test passed only before the cluster's first restart](testing/bugs/x10-a-test-needs-the-first-generation.md)
 - [Y213: a test of backups needed a node that had stopped writing](testing/bugs/y213-a-test-of-backups-needed-a-still-node.md): Fixed in the test. It took for granted that the witness's file does not change between two backups, which a timer of 300 ms had made true.
+- [Y225: three checks of the gate had lapsed](testing/bugs/y225-three-checks-of-the-gate-had-lapsed.md): Fixed in the tests. Moving the gate's key into its token had left three facts untested. Restoring one showed a mistake in the seeded thief (Y226).
+- [Y232: nothing checks an open that the bench drops](testing/bugs/y232-nothing-checks-an-open-that-the-bench-drops.md): Open. The bench drops an open that was not admitted, exits with 0, and does not check that the open had no effect.

@@ -6,7 +6,7 @@
 
 **The choice.** Each row now has a symptom, a cause, a way round and a test, and the rows are grouped by symptom, worst first. The ids stay in the tests, as `open bug ID`, and in the names of the journal's files. When you add or mend a known issue, change this table too.
 
-Y205 is what is left of [Y101](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left), and Y206 of [Y123](../storage/bugs/y123-a-closed-replica-believes-a-foreign-entry.md). Y193 and Y194 [share a file](two-late-locks-across-regions.md). Where a bug's own file calls it mended, its row is what the fix left.
+Y205 is what is left of [Y101](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left), Y214 of [Y182](../storage/bugs/y182-a-shelved-entry-is-not-lent.md), and Y206 of [Y123](../storage/bugs/y123-a-closed-replica-believes-a-foreign-entry.md). Y193 and Y194 [share a file](two-late-locks-across-regions.md). K78 is in [the shelf's entry](../speed/the-shelf-at-the-peak.md), and K81 in [the mark's](../speed/the-mark-in-the-second-wave.md). Where a bug's own file calls it mended, its row is what the fix left.
 
 M60 has two rows. M113 and M126 shared one, and now have one each. Where a row had no way round, it has the one that the manual or the bug's own entry gives, or says that none is known.
 The old page also said that "the trouble of the last row" was seen on real processes. That row had since been mended and deleted, so the words pointed at M77, whose remainder is known only by reading. They are gone.
@@ -79,7 +79,7 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | Z14 | A transfer on a rollup costs more than its `max_fee`. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | No |
 | Z82 | After a zone's loss, a request of over 16 KiB waits for 1 to 4 s in the Rust client. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Y105 | In a fleet that was migrated from 0.8.0, old certificates with times take seconds or stay `busy`, and leaders change. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
-| Z84 | After a power cut, a fleet of thousands of nodes is ready only some seconds after the last has started. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Z84 | After a power cut, a fleet of thousands of nodes is slow to be ready, above all under load. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Z72 | Across distant regions, a time lock ends up to about twenty seconds late, or 2% if it is long. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Y171 | A time lock stands still for as long as other committees of its shard keep rotating. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Y172 | A rotation executes although a veto was sent a second or more before its time lock ended. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
@@ -94,12 +94,21 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | Y156 | A rotation takes the gate out of a vault with no warning, and later approvals are not paid. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
 | Y157 | A tier's rule comes back without the gate, with no warning. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
 | Z76 | A replica stayed unsure for 150 s, once. | [What is only suspected](../../docs/known-issues.md#what-is-only-suspected) | No |
-| Y182 | A replica with a damaged log entry does not start, although the shelf has that entry. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
+| Y214 | A replica with a damaged log does not start, although the shelf has the entries. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | K80 | On a crowded machine, a node refuses some requests of a load that it could carry. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y198 | An open waits until its time to be submitted is over, and is then refused as `too_late`. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Y193 | Across regions, a time lock of a few seconds takes about twice as long on a busy shard. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Y194 | Across regions, a time lock takes about twice as long while its shard's leader keeps crashing. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
-| Z81 | A shard with little traffic changes its leader a few times a minute. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Z81 | On noisy machines, a calm fleet still has needless elections. A shard with little traffic can have several a minute. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Y230 | After a power cut, the `cluster revive` that the status advises fails with "is not in the roster". | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
+| Y231 | After a restore, `committee prove` refuses a true chain as "not signed by a trusted node". | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| Y232 | `quorate bench` exits with 0, although many of its decisions were never opened. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| Y233 | In an overload, the slowest votes wait up to three times as long as in 0.10.0. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Z80 | In a fleet of thousands of nodes, those with no replica use about half of the CPU. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Y218 | On a slow link or under a small quota, an executor pays slowly, and logs that a shard is slow to answer. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
+| Y234 | A leader that gets a tenth of its CPU keeps a lightly loaded shard for five seconds or more. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Z82 | In a fleet of thousands of nodes, some requests wait for seconds when a zone is lost or returns. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| K81 | At the peak, a calm rotation takes about 27 ms on five nodes, where it took 19 in 0.9.0. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 
 ## The history of seeds
 

@@ -74,6 +74,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - A proxy that both repeats a POST and passes `Connection` on unchanged [would bring Z51 back](../clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md). None of nginx, HAProxy and Caddy does. A proxy that holds a gRPC response's head until its first message could hold writes up.
 - A balancer can still [strip a proof or forge a refusal](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md), which a feed tells as a gap. A reader that allows gaps then skips that approval.
 - If two gates shared a key's file under 0.10.0, a false `never` from that time is [vouched anew](../payments/bugs/z5-two-gates-pay-twice.md) under the token's key.
+- A stopped decision whose payload is no transfer is [sealed only under a key of the token](../payments/bugs/y217-an-upgraded-gate-dropped-a-stop.md). A gate [stays unhealthy](../payments/bugs/y223-the-gates-upgrade-paid-nothing-for-a-time-lock.md) for a vault that has moved to another gate and kept its policy.
 - At [the collector's window](../fleet/links-go-down-once.md#a-window-at-the-collector), three things can each wait for eight seconds: a freeze in a shard that is storming, a shard with two links while others keep sending lone ones, and any wave whose collector reaches the leaders but not its tree.
 - A witness's store of over 5 GB is [still read without pause](../speed/bugs/y189-every-witness-reread-its-store-twice-a-minute.md), which 3,000 nodes would reach after about a week at the peak.
 - The Python and TypeScript clients retry a shed open until their timeout, and take 3 s to leave a silent node.

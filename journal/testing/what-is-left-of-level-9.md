@@ -8,11 +8,11 @@ The [known issues](../../docs/known-issues.md) have the symptoms, a [table](know
 
 | Kind | In order |
 |---|---|
-| Losses and wrong answers | Y172, Y209, Z53's old payer, Y205, Y182, Y206, and what is left of Y111, Y112, Z35, Z38 and Z50 |
-| Stalls that this level's fixes brought | Y161, Y162, Y171, Y173, Y174, and a log that grows once both stores have lost a pack (Z31) |
-| Other stalls | Z40, Z59, Z60, Z74 to Z76, Y104, Y105, Y113, Y122, V33, Y194, Y193 |
-| Speed | The storm (Z83), one hot committee (K79), the opening of the data after a power cut (Z84), and what is left of K80, Z81, Y198, Z82, Y189 and Y183 |
-| Misleading words | Z61, Y156, Y157, and four faults of Z19 |
+| Losses and wrong answers | Y172, Y209, Z53's old payer, Y205, Y206, and what is left of Y111, Y112, Z35, Z38 and Z50 |
+| Stalls that this level's fixes brought | Y161, Y162, Y171, Y173, Y174, a log that grows once both stores have lost a pack (Z31), Y233, Y234, and what is left of Y218 |
+| Other stalls | Z40, Z59, Z60, Z74 to Z76, Y104, Y105, Y113, Y122, Y214, V33, Y194, Y193 |
+| Speed | The storm (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's loss (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
+| Misleading words and missing checks | Y232, Y230, Y231, Z61, Y156, Y157, and four faults of Z19 |
 
 These have a next step that is already known:
 
@@ -21,20 +21,22 @@ These have a next step that is already known:
 | [Y209](../clients/bugs/y209-a-narrower-token-hides-a-committee.md) | The node signs a hash of the nonce and the token on a page that it has cut down |
 | [Z53's old payer](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md) | Foundings that need a stamp wait for `finish-upgrade` |
 | [Y205](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left) | In a running fleet, the shard's leader could tell a copy from a node that lagged. After a power cut no design can, by a twin that no test runs |
-| [Y182](../storage/bugs/y182-a-shelved-entry-is-not-lent.md) | Write a script for it, since its seed now passes by luck and its cause is read from one trace |
 | V33 | Seed 336 met it on an unfinished build, so any change of timing can make the fixed seeds fail. The audit of a former learner's copy stops at what that copy has applied |
 | [Y193 and Y194](two-late-locks-across-regions.md) | Raise a short lock's cap, and log the step before a handover |
 | [K79](../clients/bugs/k79-opens-wait-in-the-client.md) | The ceiling on opens must be the leader's |
 | [Z84](../speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md#on-100-machines) | Profile a replica's start beside nodes that are already up |
 | The witnesses' CPU | [Code in huge pages](../speed/what-a-wake-costs.md#tried-and-not-kept) saves 8% of their loops, and a further halving needs one witness for each machine |
+| [K81](../speed/the-mark-in-the-second-wave.md#five-real-nodes-against-090) | Sealing only after a slow gate meets the goal, but holds up the first rotation's committee when the disks slow down |
+| [Y233](../speed/bugs/y233-votes-wait-longer-in-an-overload.md) | Run the bench of 0.10.0 against the new nodes, to tell the client's part from theirs |
 
-Y156, Y157, Y161, Y162, Y171 to Y174, Y182, Y193, Y194, Y205 and Y206 have no test that is expected to fail. Nor do the other rows whose last column says "None". The older bugs that only the journal admits have not been taken up, and neither have the three fault tests that pass only with their own seed.
+Y156, Y157, Y161, Y162, Y171 to Y174, Y193, Y194, Y205, Y206 and Y230 to Y234 have no test that is expected to fail. Nor do the other rows whose last column says "None". The older bugs that only the journal admits have not been taken up, and neither have the three fault tests that pass only with their own seed.
 
 ## Changes that nobody else attacked on paper
 
 - A leader's handovers and the excuse for stolen time (Z81, K80).
 - The scouts, and the router's fewer copies and probes (Y198). They touch the doubt on which promise R rests.
 - The payers' question for a loss, and the watch's three tests for one (Y111, Y112).
+- The mends of the gate's stops and of the executor's check (Y217, Y218).
 - The second question to a lagging lender (Y123).
 - The lease that follows every expiry (Y181), which was added after the attack, and the founding's single gate (Y183).
 - Seals behind a slow gate, turns that grow, and the early end of a lock's step.
@@ -43,26 +45,14 @@ Y156, Y157, Y161, Y162, Y171 to Y174, Y182, Y193, Y194, Y205 and Y206 have no te
 
 [The collector's window](../fleet/links-go-down-once.md#a-window-at-the-collector) was attacked only after it had been built. One of the four points is mended, and the [open finds](open-finds.md#known-only-from-reading) have the other three.
 
-## Changed tests that no second model has read
-
-| Test | Change |
-|---|---|
-| The history checker's lease of expiries | It allowed 50 ms for each shard, and now the promised second. That is looser under 20 shards |
-| `a_history_is_copied_from_a_node_that_has_led_its_shard_and_left_it` | It searches pauses of up to 20 s for its scene, where it searched 6 |
-| Three tests in which a node copies a lone unsure peer (`0ed410a4`) | They run at level 8 |
-| `a_payer_pays_nothing_that_a_resumed_fleet_has_lost` | The payer's clock runs through the resume |
-| The test of a starved leader (`388c1652`) | The node has a busy loop first, and the light case has its own test |
-| `welcome_stray` (`a70d17cf`) | It waits 10 simulated ms before it lists the files |
-| The expected failures of Z5 and Z80, and four tests that forged a page in a proxy | Other tests replace them |
-| The repeated backup (Y213), and the pile-ups (Z76) | One needs a backup that copies nothing, and the other gives each pile-up a run |
-
 ## Checks that have not run
 
 - `audit/run`, whose four failures on a busy machine are still not traced. It takes forty minutes of a quiet machine.
 - All the planted bugs together, and any large sweep of seeds. One of 400 fresh seeds failed at `0ed410a4`, which is Y193.
 - No second tester has tried Y134 to Y137, Y103, Z71, the page (Z54), or Z1 and Z13 in Python and TypeScript.
 - Y181, Y197 and Y198 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
-- Five nodes beside 0.10.0 on a quiet machine, for their CPU and their rotations' waits. [The one comparison](../speed/what-a-wake-costs.md#five-nodes) could not show a difference under 15%.
+- Only their authors have tested the last fixes: Y182, Y190, Y217, Y218 and Y223. No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate).
+- Five nodes beside 0.10.0 on a quiet machine, for their CPU. [The one comparison](../speed/what-a-wake-costs.md#five-nodes) could not show a difference under 15%.
 - The gate's rate in a release build, now that its token signs three times for each transfer.
 - 3,000 nodes on one machine, a large fleet with no rotations, and the comparison of ledgers (Y101) by itself at that size.
 - No cost is measured across regions, and no long time lock there. The window is expected to pass only 150 rotations a second there.

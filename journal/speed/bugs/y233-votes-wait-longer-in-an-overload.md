@@ -1,0 +1,21 @@
+# Y233: in an overload, votes wait three times as long as in 0.10.0
+
+> Open. The nodes finish as many decisions or more, but a vote's p99 is longer. The cause is not traced.
+
+**Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0.
+
+**To reproduce it.** Pin three nodes with one shard to one core. Have the bench offer eight committees of nine members more than they carry, for 16 s. For stolen time, stop all three nodes for 70 ms of every 100.
+
+**How it showed.** Each row is one pair of runs, in which each build ran its own bench. No run had a violation.
+
+| Offered a second | A vote's p99 in 0.10.0, ms | Now | Approved by 0.10.0 | Now |
+|---|---:|---:|---:|---:|
+| 24,000, with `--shed` | 270 | 778 | 226,213 | 228,486 |
+| 12,000 and stolen time, with `--shed` | 750 | 2,425 | 35,266 | 62,699 |
+| The same without `--shed` | 2,720 | 2,146 | 71,776 | 72,432 |
+
+One more pair had 354 and 1,139 ms.
+
+**Cause.** By reading, the fix of [K80](k80-stolen-time-sheds-a-calm-load.md) may explain it, since a node now excuses stolen time and waits for a backlog to stand. The client changed too, and no run tells the two apart.
+
+**Cure.** None was tried. **Test.** None.
