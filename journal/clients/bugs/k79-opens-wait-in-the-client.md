@@ -13,7 +13,7 @@
 3. While votes fill a client's window, no node sees an open, so its ceiling lapses. A trace showed one client then send 2,900 opens in one go. Their votes queued for 4 s and more, by which time most of those decisions had ended. The leader answered many of those votes `busy`, again and again, so some waited 20 s.
 
 **Fix.** For each shard, the client compares the opens that it is offered with those that are answered, in periods of 500 ms (`dispatch/shortfall.rs`). After three periods in a row in which the shard answered, and yet opens were held back and fell behind, it gives up any that a node sheds or that has waited for a period. That lasts until a period in which it gives up none.
-The caller hears `not_admitted`, or `busy` if a copy is in doubt, so R holds. Meanwhile the opens' window closes whenever votes fill the shard's, and opens again at an eighth of the usual pace.
+The caller hears `not_admitted`, or `busy` if a copy is in doubt, so R holds. Meanwhile the opens' window closes whenever votes fill the shard's, and opens again at an eighth of the usual pace. [Y240](y240-a-far-client-gave-up-opens-after-an-outage.md) mended both rules for far clients.
 
 | Option | Verdict |
 |---|---|

@@ -3,6 +3,9 @@
 //! Opens wait through an outage, a stall or a burst, since there will be room for them afterwards. If the
 //! shard answers and the opens that wait for it still grow in number, most will never have their turn.
 //! Their callers are then told so, while they can still do something else.
+//!
+//! Opens also fall behind while the client's own window regrows after failures, which takes seconds if the
+//! shard is far away. That says nothing of the shard's room.
 
 use super::TICK;
 
@@ -24,8 +27,9 @@ struct Period {
     answered: usize,
     /// The shard or its node has answered something, if only that it is full.
     has_served: bool,
-    /// An open has been shed, or has had to wait for the window.
-    was_full: bool,
+    has_shed: bool,
+    /// An open has had to wait for a window.
+    has_held: bool,
     has_refused: bool,
 }
 
@@ -42,8 +46,12 @@ impl Shortfall {
         self.period.has_served = true;
     }
 
-    pub fn note_full(&mut self) {
-        self.period.was_full = true;
+    pub fn note_shed(&mut self) {
+        self.period.has_shed = true;
+    }
+
+    pub fn note_held(&mut self) {
+        self.period.has_held = true;
     }
 
     /// Whether an open that has found no room is given up.
@@ -57,10 +65,11 @@ impl Shortfall {
     }
 
     /// Returns whether the shard served in it. A period in which it did not says nothing of its room.
-    pub fn end_period(&mut self) -> bool {
-        let Period { offered, answered, has_served, was_full, has_refused } =
+    pub fn end_period(&mut self, has_regrown: bool) -> bool {
+        let Period { offered, answered, has_served, has_shed, has_held, has_refused } =
             std::mem::take(&mut self.period);
         if has_served {
+            let was_full = has_shed || has_held && !has_regrown;
             let is_behind = was_full && offered > answered || has_refused;
             self.behind = if is_behind { self.behind.saturating_add(1) } else { 0 };
         }
