@@ -47,6 +47,8 @@ pub(super) struct Audits {
 struct Audit {
     /// How many repairs the store had made when the last scan began.
     repaired: Option<u64>,
+    /// The last entry that a scan has read before it was applied. The findings hold only while the log has that.
+    unapplied: Option<Position>,
     scan: Option<Scan>,
     /// What the last complete scan found, oldest first.
     runs: Vec<Run>,
@@ -104,8 +106,11 @@ impl Audits {
 
     pub fn tick(&mut self, host: &mut Host, shards: &Shards) -> Result<(), Stop> {
         // A replica that takes a leader's checkpoint gets its history anew.
-        let is_replaced = |group: &Group, _: &mut Audit| {
-            replica(shards, *group).is_none() || !host.disk.has_history(*group)
+        let is_replaced = |group: &Group, audit: &mut Audit| {
+            let is_cut = |it: &Shard| {
+                audit.unapplied.is_some_and(|last| it.raft().position(last.index) != Some(last))
+            };
+            replica(shards, *group).is_none_or(is_cut) || !host.disk.has_history(*group)
         };
         for (group, _) in Vec::from_iter(self.audits.extract_if(.., is_replaced)) {
             host.disk.store.withhold_entries(group.id(), Doubts::default());
@@ -133,6 +138,8 @@ impl Audits {
     }
 
     /// Has the disk read the next committed entries of some scan, as a loan to this node itself.
+    ///
+    /// A replica that its shard has left may never learn whether its last entries are committed, so those are read too.
     pub fn advance(&mut self, host: &mut Host, shards: &Shards) {
         if self.reading.is_some() || !host.disk.slack.may_copy() {
             return;
@@ -144,7 +151,16 @@ impl Audits {
             let (store, id) = (&host.disk.store, group.id());
             scan.next = scan.next.max(store.first_index(id));
             scan.last = scan.last.min(store.last_index(id));
-            let until = scan.last.min(shard.applied()) + 1;
+            let mut until = scan.last.min(shard.applied()) + 1;
+            if (until..=scan.last).contains(&scan.next)
+                && shard.applied() >= shard.raft().stable_index()
+                && shard.seems_retired(host)
+                && let Some(last) = shard.raft().position(scan.last)
+                && audit.unapplied.is_none_or(|it| shard.raft().position(it.index) == Some(it))
+            {
+                audit.unapplied = Some(last);
+                until = scan.last + 1;
+            }
             if scan.next > scan.last {
                 audit.finish_scan();
             } else if scan.next < until {

@@ -327,3 +327,76 @@ fn a_history_is_copied_from_a_node_that_has_led_its_shard_and_left_it() {
         assert_eq!(script.world.metrics(left).unwrap().shards, 0, "its copy is still needed");
     }
 }
+
+/// V33. The copy has no leader, so it never applies its last entry.
+#[test]
+fn the_audit_of_a_replica_that_the_shard_has_left_ends_while_that_is_kept() {
+    let (mut script, _) = with_history(4, 3, 30);
+    let founders = script.replicas(0);
+    let left = script.others(&founders)[0];
+    script.world.kill(founders[2]);
+    script.await_that("it was replaced", |it| !it.replicas(left).contains(&founders[2]));
+    script.world.sleep(3000);
+    let has_tail = |it: &Script| {
+        it.world.replica(left, 0).is_some_and(|raft| raft.last_index() > raft.stable_index())
+    };
+    let (open, _) = script.decision(founders[0]);
+    script.world.submit(founders[0], 1 << 40, open);
+    while !has_tail(&script) {
+        script.world.sleep(1);
+    }
+    script.world.isolate(&[left]);
+    script.world.start(founders[2]);
+    script.await_that("the stand-in left", |it| !it.replicas(founders[0]).contains(&left));
+    script.world.sleep(5000);
+
+    // Most voters then lack the history for good, and so do not let the copy go.
+    for &node in &founders[1..] {
+        script.world.machine(node).slow_lanes_ms.insert(Lane::Background, DAY_MS);
+        script.replace_disk(node);
+        script.world.sleep(5000);
+    }
+    script.cut_power(&[left]);
+    quorate_store::Store::doubt(&script.world.machine(left).disk, "log").unwrap();
+    script.world.cuts.clear();
+    script.world.start(left);
+    script.await_that("the audit ended", |it| {
+        assert!(has_tail(it), "the copy was dropped or has caught up");
+        !it.world.machine(left).disk.files().iter().any(|(path, _)| path.ends_with("/unvetted"))
+    });
+}
+
+/// The audit reads the tail of a former leader, and the shard then takes that node back and overwrites it.
+#[test]
+fn an_audit_does_not_doubt_the_entries_that_have_replaced_a_tail() {
+    let (mut script, _) = with_history(4, 3, 30);
+    let founders = script.replicas(0);
+    let (left, stand_in) = (founders[0], script.others(&founders)[0]);
+    let (open, _) = script.decision(left);
+    script.send_to_be_logged(left, &[open], 10);
+    script.world.isolate(&[left]);
+    script.world.sleep(20);
+    script.cut_power(&[left]);
+    script.world.cuts.clear();
+    script.await_that("it was replaced", |it| !it.replicas(stand_in).contains(&left));
+    script.world.sleep(5000);
+
+    for node in [founders[2], stand_in] {
+        script.world.machine(node).slow_lanes_ms.insert(Lane::Background, DAY_MS);
+        script.replace_disk(node);
+        script.world.sleep(5000);
+    }
+    quorate_store::Store::doubt(&script.world.machine(left).disk, "log").unwrap();
+    let leader = script.world.replica(founders[1], 0).unwrap().leader().unwrap();
+    script.world.cuts.extend([(leader, left), (left, leader)]);
+    script.world.start(left);
+    let end = |it: &Script| it.world.replica(left, 0).map(|raft| raft.last_index());
+    script.world.sleep(20_000);
+    let old_end = end(&script);
+    script.world.cuts.clear();
+    script.await_that("it followed again", |it| end(it) > old_end);
+    for _ in 0..100 {
+        script.world.sleep(100);
+        assert_eq!(script.world.metrics(left).unwrap().health.damaged, 0);
+    }
+}
