@@ -31,6 +31,8 @@ Only the fix was built. The first test passed without it, because its opens had 
 | 450 ms, 600 | Before | 1 | 8,495 | 614 |
 | | After | 3 | 0 | 0 |
 
+A near client in a real overload fares about as before. In five pairs, with the nodes on one core and 70% of their time stolen, it approved 60,362 to 69,405 decisions before, and 60,603 to 72,433 after. Of the accepted ones, 0, 0, 0, 1 and 992 expired before, and 0, 0, 3, 6 and 2,793 after. The tester had seen 1,868 before.
+
 **Tests.** In [`backlog.rs`](../../../crates/client/src/dispatch/backlog.rs), `a_far_client_gives_up_no_open_while_its_own_window_regrows` and `a_far_client_stops_giving_up_opens_a_few_round_trips_after_an_overload`. Both fail without the fix.
 
 **Cost.** An overload in which no node sheds is noticed later if it begins with a narrowed window, by as long as that window keeps growing. Far clients lose the slow window, and we did not measure them in an overload.
