@@ -429,6 +429,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [R9: A drill that had grown overwrote the remembered roster of the fleet that it came from](storage/bugs/r9-a-drill-overwrites-the-remembered-roster.md)
 - [R10: A proved chain lifted the hold on a fleet that 0.3.0 restored](storage/bugs/r10-a-proof-lifts-a-hold.md)
 - [V10: a history was called lost while a node that had left still held it](storage/bugs/v10-a-history-on-a-node-that-had-left.md): Wiped voters got their checkpoint from a former replica, and never asked it for the history before that.
+- [V33: the audit of a copy that its shard has left never ends](storage/bugs/v33-an-audit-never-ends.md): Fixed. The audit now reads such a copy to its end, and begins anew if that end is overwritten.
 - [X8: A directory's lock could outlive its handle, and fail a test](storage/bugs/x8-lock-outlives-its-handle.md)
 - [Y105: comparing old entries floods slow disks](storage/bugs/y105-comparing-old-entries-floods-slow-disks.md): Open. After a migration from 0.8.0, one old certificate costs each peer thousands of reads.
 - [Y121: prune deleted packs that a restored fleet needed](storage/bugs/y121-prune-deleted-what-a-restored-fleet-needs.md)
@@ -813,6 +814,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y198: a needless copy left a refusal unsettled for the open's whole life](clients/bugs/y198-a-copy-left-a-refusal-unsettled.md)
 - [Y209: a balancer hides a committee from the feed with a narrower token](clients/bugs/y209-a-narrower-token-hides-a-committee.md): Open. A signed page does not say whose token it was cut down for. It is a way round the fix of Z53.
 - [Y218: an executor on a slow link paid nothing while approvals kept coming](clients/bugs/y218-an-executor-starved-on-a-slow-link.md): The feed's confirmation counted only while the bookmark stood still. It now counts for every approval that was read before it. No release had this bug.
+- [Y240: a far client gave up opens after an outage](clients/bugs/y240-a-far-client-gave-up-opens-after-an-outage.md): The cure of K79 took the regrowth of the client's own window for an overload, and its slow window then kept that up for 15 to 20 s. Fixed before any release.
 - [Z1: A stopped decision was paid on the receipt of a node that had left](clients/bugs/z1-a-departed-nodes-receipt-was-paid.md)
 - [Z50: an edited export is called complete, though it lacks an approval](clients/bugs/z50-an-edited-export-lacks-an-approval.md): Fixed for a minority of wrong clocks. A list that was signed under one fast clock, beside one dead node, vouched for a time that had yet to come. It now signs the time of the log.
 - [Z51: an open that was called refused ran later](clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md): A client took its first attempt for the only copy, though a balancer may have repeated it. A stream now carries no write until it is too late to repeat the stream, and an answer over HTTP/1.1 shows whether anything has read it on the way.
@@ -924,6 +926,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y190: a new leader's first gate queued behind a storm](speed/bugs/y190-a-new-leader-queued-behind-a-storm.md): Mended before any release. That gate now passes the collector's window at once.
 - [Y233: in an overload, votes wait three times as long as in 0.10.0](speed/bugs/y233-votes-wait-longer-in-an-overload.md): Open. The nodes finish as many decisions or more, but a vote's p99 is longer. The cause is not traced.
 - [Y234: a starved leader with little to do can stay for over eight seconds](speed/bugs/y234-a-starved-leader-with-little-to-do-stays.md): Open. The manual says that it leaves after about two seconds. Release 0.10.0 left after 0.4 to 1.1 s.
+- [Y241: under a client of 0.10.0, overloaded nodes let decisions expire](speed/bugs/y241-an-old-client-drowns-new-nodes.md): Open, and brought by this level's fixes. If a host steals time from overloaded nodes, 10 to 20% of the decisions that they accept from a Rust client of 0.10.0 expire. None did with today's client.
 - [Z80: nearly every expiry makes every node sync](speed/bugs/z80-every-expiry-makes-every-node-sync.md): Fixed at level 9. A lease that was taken after an expiry seldom covered the shard's next one. At the peak, nodes with no replica took 67 of 98 cores.
 - [Z81: leaders hand over where all machines fare alike](speed/bugs/z81-leaders-hand-over-by-noise.md): A pressed leader picked whichever follower looked best at that instant. It now compares what has lasted.
 - [Z82: a request stayed with a dead replica](speed/bugs/z82-a-request-stays-with-a-dead-replica.md): A request that had moved twice stayed with its third node, even if that was silent. A small one now leaves whenever some other node answers.

@@ -50,7 +50,6 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | Z83 | In a fleet of thousands of nodes, a storm of rotations holds other committees' writes up for seconds, and some opens are refused. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y183 | With thousands of nodes on one machine, a founding can take over a minute, and rival proposals hold requests up for half a minute. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | V32 | Two nodes keep an unused copy of a shard, which takes room on their disks. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
-| V33 | A ready node keeps the file `log/unvetted`, and so checks its whole log again at each start. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | No |
 | Y205 | A committee is at a copy's epoch, and its approvals read `interrupted`, after one node started on a disk of that copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |
 | Y206 | Confirmed approvals read `interrupted` in a fleet that was migrated from 0.8.0 or earlier. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |
 | Z35 | A revocation is undone after snapshots were put back on most nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
@@ -109,6 +108,8 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | Y234 | A leader that gets a tenth of its CPU keeps a lightly loaded shard for five seconds or more. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Z82 | In a fleet of thousands of nodes, some requests wait for seconds when a zone is lost or returns. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | K81 | At the peak, a calm rotation takes about 27 ms on five nodes, where it took 19 in 0.9.0. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Y241 | In an overload, 10 to 20% of the accepted decisions expire, and votes wait for 10 s. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Y240 | A Rust client gives up opens for up to ten round trips after an overload has ended, or longer if its shard used to be near. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 
 ## The history of seeds
 

@@ -70,6 +70,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - `verify --at` trusts an export's gaps, which are unsigned.
 - A restore into renamed zones keeps `leading_zones` that name no zone, and `cluster restore --shelf` accepts a wrong key.
 - `quorate disk inspect | head -1` panics.
+- A damaged entry that was never committed [keeps its replica closed](../storage/bugs/y182-a-shelved-entry-is-not-lent.md#what-is-left-y214) once the peers have shelved the one in its place.
 - Beside the cases of its row, [Y205](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left) has two more. A node with no roster can be given a copy's ledger of the fleet committee, and `--give-up-timeline` for one shard keeps the copy's other ledgers.
 - A proxy that both repeats a POST and passes `Connection` on unchanged [would bring Z51 back](../clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md). None of nginx, HAProxy and Caddy does. A proxy that holds a gRPC response's head until its first message could hold writes up.
 - A balancer can still [strip a proof or forge a refusal](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md), which a feed tells as a gap. A reader that allows gaps then skips that approval.

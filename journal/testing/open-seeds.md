@@ -258,7 +258,7 @@ The aim was no wrong answer, and the run missed it: three seeds showed one bug t
 | 2000105341, 2000107336, 2000108576 | Product, a wrong answer | A replica with a foreign entry asked the other two for theirs. One was cut off. The other lagged by a term, and said that it could not tell. The asker was elected, and as a leader it counted that answer, so it believed its entry for good | Mended in `9c8a1d69`, with which all three pass. So do 2,000 runs of that stage alone, though at the sweep's rate only about two would have failed. The better evidence is `comparisons::a_new_leader_does_not_take…`, which fails without the cure |
 | None | Product, a wrong answer | Reading that code showed the same hole in a closed replica, which computes a lost checkpoint again. No seed draws that | Mended in `93db7d28`. `comparisons::nor_does_a_replica…` fails without the cure. [The reasons](../storage/comparing-old-entries.md#the-decisions-within-it) |
 | 2000102166 | Product, a copy that is never dropped | A shard lost three disks of five, and with them a move that had added two learners. Each learner takes the other's polls for a sign that it is needed, so neither asks to leave. Both nodes are ready. The judge noticed only because the audit of such a copy never ends, as in the next row | Open as V32, with `strays::two_learners…`, which also shows the way round. 0.9.0 counts polls in the same way |
-| 2000103027 | Product, an audit that never ends | A former learner rightly kept its copy, since the voters had lost that history. The audit reads only applied entries, and with no leader the copy never applies its last one. So `log/unvetted` stays. The judge's message says that a segment is withheld, but none is, and the node is ready | Open as V33, with no test. The audit could stop at what a replica that its shard has left has applied |
+| 2000103027 | Product, an audit that never ends | A former learner rightly kept its copy, since the voters had lost that history. The audit reads only applied entries, and with no leader the copy never applies its last one. So `log/unvetted` stays. The judge's message says that a segment is withheld, but none is, and the node is ready | Mended since, as [V33](../storage/bugs/v33-an-audit-never-ends.md) |
 | 2000102013 | Judge, and a needless look by the product | No roll was missing. A node crashed just after a rollover, and the segment before had been deleted. Recovery tried the next older one, from before a leap in the numbers, found that it did not lead to the new head, and had it inspected. The node was `damaged` for under 20 ms, and nothing needed repair | Not mended. The seed passes if the judge looks again after 160 ms. We did not keep that, since a repair in that time could hide a missing roll |
 | 2000105842 | Judge | "Founded again". A restore lost a committee, and its founding was rightly refused as `interrupted`. Its saved chain was then proved, by a request that timed out at the gate. The founding was sent again, and was answered as any retry is | Not mended. The judge should forget that a founding was absent once a proof of its chain has been sent |
 | 2000106200 | Judge | As in [the deferral after two restores](#a-deferral-after-two-restores) | It passes with that mend, which `c86d8647` lacks |

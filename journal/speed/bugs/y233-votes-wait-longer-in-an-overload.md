@@ -16,6 +16,6 @@
 
 One more pair had 354 and 1,139 ms.
 
-**Cause.** By reading, the fix of [K80](k80-stolen-time-sheds-a-calm-load.md) may explain it, since a node now excuses stolen time and waits for a backlog to stand. The client changed too, and no run tells the two apart.
+**Cause.** By reading, the fix of [K80](k80-stolen-time-sheds-a-calm-load.md) may explain it, since a node now excuses stolen time and waits for a backlog to stand. The client changed too, but [runs that crossed the builds](y241-an-old-client-drowns-new-nodes.md) put it down to the nodes.
 
 **Cure.** None was tried. **Test.** None.
