@@ -41,7 +41,7 @@ import tempfile
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any
@@ -299,16 +299,26 @@ class Generator(Machine):
             return list(pool.map(follow, names))
 
     def check(self) -> None:
-        """The first generator is sent all the histories of a run, and judges them as one."""
+        """The first generator is sent all the histories of a run, and judges them as one.
+
+        A sender waits until the inbox has closed, or its next history could join this run's.
+        """
         if self.part:
             with self.history(self.part).open("rb") as file, call(self.generators[0]) as first:
                 first.sendfile(file)
+                first.shutdown(socket.SHUT_WR)
+                first.settimeout(None)
+                first.recv(1)
             return self.history(self.part).unlink()
         histories = [self.history(part) for part in range(len(self.generators))]
-        with socket.create_server(("", REPORT_PORT), backlog=len(histories)) as inbox:
+        with (
+            ExitStack() as senders,
+            socket.create_server(("", REPORT_PORT), backlog=len(histories)) as inbox,
+        ):
             inbox.settimeout(120)
             for path in histories[1:]:
-                with inbox.accept()[0] as sender, path.open("wb") as file:
+                sender = senders.enter_context(inbox.accept()[0])
+                with path.open("wb") as file:
                     shutil.copyfileobj(sender.makefile("rb"), file)
         command = [self.binary, "check", *histories]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
