@@ -188,7 +188,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The floor at level 7, and the offline migration](fleet/the-floor-at-level-7.md): Nodes run only at levels 7 and 8, and still read every earlier format. Older data is refused until `quorate cluster migrate` has shown what level 7 will hold and taken the operator's word for the disk. No new node can raise a fleet by accident.
 - [The tags and layouts of level 8](fleet/the-tags-of-level-8.md): One table of every number that level 8 takes or reserves. Several features change formats in one release, and a tag that is hashed or stored can never be given again.
 - [Three levels at once](fleet/three-levels-at-once.md): Release 0.11.0 adds level 9 and still runs at level 7, where each earlier release spoke only two levels.
-- [3,000 nodes at level 9](fleet/three-thousand-at-level-9.md): The runs on 100 machines that guided this level's work on speed.
+- [3,000 nodes at level 9](fleet/three-thousand-at-level-9.md): On the same noisy machines, the peak now takes 62 cores where 0.10.0 takes 99, and its p99 is near that of 300 nodes. Most goals for cores, storms, zones and restarts are still missed.
 - [Upgrading a real fleet from 0.7.0](fleet/upgrading-from-070.md): Both the documented upgrade and a wrong one lost nothing, but the next scheduled backup destroyed the way back.
 - [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
 - [Witnesses: one replicated ledger for each shard](fleet/witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
@@ -914,7 +914,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What the fixes of 0.9.0 cost together](speed/what-the-fixes-of-090-cost.md): At the peak, a decision costs up to 7% more CPU than in 0.8.0, and a write waits about 4 ms longer.
 - [What the fixes of level 8 cost](speed/what-the-fixes-of-level-8-cost.md): Level 8 has no measurable cost at the peak, with or without signers. It did worse than 0.9.0 in a storm of rival proposals, and under faults two of its three runs approved less than 99% of their decisions. No run broke a promise. Later runs showed that neither difference was a regression.
 - [What the first fixes of level 9 cost](speed/what-the-fixes-of-level-9-cost.md): The gate is as fast as in 0.10.0, within the noise. The main job approves 99.9% under faults. The nodes' CPU is not compared yet.
-- [Where the time goes](speed/where-the-time-goes.md): With 3,000 nodes at the peak, a write takes five times what the hardware needs and the nodes use 31 times the CPU. Nearly two thirds of that CPU is witnessing, the machines mostly wait, and the last ones are those whose hosts withheld their cores.
+- [Where the time goes](speed/where-the-time-goes.md): With 3,000 nodes at the peak, a write takes five times what the hardware needs and the nodes use ten times the CPU. Half of that CPU is witnessing, the machines mostly wait, and the last ones are those whose hosts withheld their cores.
 - [Signers and an executor at the peak](speed/whole-job.md): What the whole job costs beyond the votes, and how one executor came to keep up.
 - [What witnessing costs](speed/witness-cost.md): The price of witnessing a rotation before it is reported.
 
@@ -932,7 +932,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Z82: a request stayed with a dead replica](speed/bugs/z82-a-request-stays-with-a-dead-replica.md): A request that had moved twice stayed with its third node, even if that was silent. A small one now leaves whenever some other node answers.
 - [Z83: a storm sent each link five times](speed/bugs/z83-a-storm-sent-each-link-five-times.md): Lateness made the relay repeat a storm's links, which made the nodes later. That is mended. A storm is still more than 100 shared machines can do in two seconds, so it now queues at the collector.
 - [Z83: 3,000 nodes carry less than 300 on the same machines](speed/bugs/z83-three-thousand-nodes-carry-less.md): Mended in part. At twice the peak they held requests for 48 s, and a storm made 99,790 decisions expire. They have since carried twice the peak, but a storm still holds writes up.
-- [Z84: after a power cut, 3,000 nodes are ready only after 17 s](speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md): Mended in part. Two pauses of a boot went by the fleet's size alone, and now go by a node's starvation too. The rest is the time in which the slowest machine opens its data.
+- [Z84: after a power cut, 3,000 nodes are ready only after 17 s](speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md): Mended in part. Two pauses of a boot went by the fleet's size alone, and now go by a node's starvation too. The slowest machine still takes seconds to open its data, and a start under load has not become quicker.
 
 ## Checking
 

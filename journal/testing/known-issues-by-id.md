@@ -48,6 +48,7 @@ The old page also said that "the trouble of the last row" was seen on real proce
 | V18 | A request waits for 2.5 s, where the goal is 2 s. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | None | Requests wait for seconds, and shards have repeated elections, at only 250 decisions a second. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Z83 | In a fleet of thousands of nodes, a storm of rotations holds other committees' writes up for seconds, and some opens are refused. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Z83 | A fleet of thousands of nodes can refuse opens at twice the peak, and lets accepted decisions expire at four times the peak. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y183 | With thousands of nodes on one machine, a founding can take over a minute, and rival proposals hold requests up for half a minute. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | V32 | Two nodes keep an unused copy of a shard, which takes room on their disks. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | Y205 | A committee is at a copy's epoch, and its approvals read `interrupted`, after one node started on a disk of that copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |

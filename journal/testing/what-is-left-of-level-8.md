@@ -22,7 +22,7 @@ The [known issues](../../docs/known-issues.md) and the [open finds](open-finds.m
 | The same gain on five separate machines | **Not shown.** [Noisy hosts](../fleet/many-machines-again.md) gave 0.96 to 1.18, and neither build carried the full rate with signers | |
 | 60 nodes under 20 ms, for no more CPU | **Narrowly missed** | |
 | A storm on five nodes | **Missed.** Rotations take about 2 s where the goal is 0.25, and [the loops are full](../speed/what-holds-a-storm-back.md) | Smaller answers, and votes in batches, are only estimated |
-| 3,000 nodes on many machines | **Missed.** The peak takes 87 cores at a p99 of 140 to 200 ms, and a storm holds writes for seconds. No answer was wrong in [35 runs](../fleet/many-machines-again.md) | [What stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way). A storm's repeated sending is only partly traced |
+| 3,000 nodes on many machines | **Missed.** The peak takes 87 cores at a p99 of 140 to 200 ms, and a storm holds writes for seconds. No answer was wrong in [35 runs](../fleet/many-machines-again.md) | [What stands in the way](../speed/where-the-time-goes.md#what-stood-in-the-way). A storm's repeated sending is only partly traced |
 | Seals | [They are built](../fleet/seals.md), and the independent check meets them | Model S, T and the dates. Spread the syncs on a shared disk |
 | Regions | Met from the leading zone, and on lossy links, in one run each. A read from the second region and the loss of a region **miss** | [A read that crosses once](../consensus/reads-that-cross-once.md) is only designed |
 | Overload | Under 0.1% expire. **Votes wait 1 to 2.4 s, and waits are normal after 4 to 5 s,** where the goals are 1 and 3 | It is not shown that [the ceiling](../serving/a-stall-is-no-overload.md) never refuses what 0.9.0 carried. Several credentials and one core are not measured |

@@ -11,7 +11,7 @@ The [known issues](../../docs/known-issues.md) have the symptoms, a [table](know
 | Losses and wrong answers | Y172, Y209, Z53's old payer, Y205, Y206, and what is left of Y111, Y112, Z35, Z38 and Z50 |
 | Stalls that this level's fixes brought | Y241, Y233, Y161, Y162, Y171, Y234, Y173, Y174, a log that grows once both stores have lost a pack (Z31), and what is left of Y218 and Y240 |
 | Other stalls | Z40, Z59, Z60, Z74 to Z76, Y104, Y105, Y113, Y122, Y214, Y194, Y193 |
-| Speed | The storm (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's loss (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
+| Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's loss (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
 | Misleading words and missing checks | Y232, Y230, Y231, Z61, Y156, Y157, and four faults of Z19 |
 
 These have a next step that is already known:
@@ -24,7 +24,7 @@ These have a next step that is already known:
 | [Y205](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left) | In a running fleet, the shard's leader could tell a copy from a node that lagged. After a power cut no design can, by a twin that no test runs |
 | [Y193 and Y194](two-late-locks-across-regions.md) | Raise a short lock's cap, and log the step before a handover |
 | [K79](../clients/bugs/k79-opens-wait-in-the-client.md) | The ceiling on opens must be the leader's |
-| [Z84](../speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md#on-100-machines) | Profile a replica's start beside nodes that are already up |
+| [Z84](../speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md#on-100-machines) | Profile a replica's start beside nodes that are already up. Under load, [try a start without fallback reads](../fleet/three-thousand-at-level-9.md#leads-from-the-last-runs) |
 | The witnesses' CPU | [Code in huge pages](../speed/what-a-wake-costs.md#tried-and-not-kept) saves 8% of their loops, and a further halving needs one witness for each machine |
 | [K81](../speed/the-mark-in-the-second-wave.md#five-real-nodes-against-090) | Sealing only after a slow gate meets the goal, but holds up the first rotation's committee when the disks slow down |
 
@@ -64,7 +64,7 @@ A second model found the first three weaker than the tests that they replaced. T
 - No tester has taken Y123, Y182, Y183, Y190, Y217, Y218, Y223, Y240, V33 or the collector's window. No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate).
 - Five nodes beside 0.10.0 on a quiet machine, for their CPU. [The one comparison](../speed/what-a-wake-costs.md#five-nodes) could not show a difference under 15%.
 - The gate's rate in a release build, now that its token signs three times for each transfer.
-- 3,000 nodes on one machine, a large fleet with no rotations, and the comparison of ledgers (Y101) by itself at that size.
+- 3,000 nodes on one machine or on quiet ones, and the comparison of ledgers (Y101) by itself at that size.
 - A far client in a real overload, since it has lost the slow window (Y240).
 - No cost is measured across regions, and no long time lock there. The window is expected to pass only 150 rotations a second there.
 - The detours on [small machines](../speed/crowding.md), since a node reports crowding later.

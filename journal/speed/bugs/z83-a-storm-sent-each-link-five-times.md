@@ -15,6 +15,8 @@
 | Before | 38.3 | 14.1 | 12.1 | 34,567 |
 | With all but the window, and with this release's other work on speed | 9.7 | 3.6 | 5.1 | 45,937 |
 
-So that run still missed the goal, which is that no write waits a second and none is refused. Its client gave opens up sooner, so the refusals are not alike. The window was built after it, and was measured only in memory.
+So that run still missed the goal, which is that no write waits a second and none is refused. Its client gave opens up sooner, so the refusals are not alike. The window was built after it.
+
+With the window and the client's fewer copies, [three runs](../../fleet/three-thousand-at-level-9.md#the-third) on noisier hosts had a p99 of 0.4, 3.3 and 0.8 s, and refused 764, 5,464 and 623 opens. Their rotations' p99 was 5.7 to 7.5 s. So the goal is still missed.
 
 **Tests.** [`lateness.rs`](../../../crates/witness/tests/fleet/lateness.rs) counts the bytes, the turns and the machines' backlog. `a_rotation_behind_a_slow_gate_is_sealed_too` is in the simulator's `seals.rs`. A quarter of the seeds send every wave by the collector, with the least window.

@@ -17,6 +17,6 @@ In the storm 99,790 accepted decisions expired, and 77,815 at twice the peak. A 
 
 **Cause.** It is not traced, and small fleets did not reproduce it. The 30 witnesses of a machine [wake and sync at the same instants](z80-every-expiry-makes-every-node-sync.md), and its replicas queue behind them. The longest waits fit the client's order, which sends opens after all votes and late ones last. As a lead, forwarding nodes dial all of a shard's replicas after 200 ms of silence, and the fleet's connections rose from 107,000 to 418,000.
 
-**Cures.** The cause above is as it stood when this was found. With the cures of Z80, Z81, Z84 and [K79](../../clients/bugs/k79-opens-wait-in-the-client.md), one run at `bfb5c89f` finished 100,084 decisions a second and refused none, and its longest write took 457 ms. Its hosts stole only 6%, so it does not say what each cure gained. [The storm](z83-a-storm-sent-each-link-five-times.md) has its own file.
+**Cures.** The cause above is as it stood when this was found. With the cures of Z80, Z81, Z84 and [K79](../../clients/bugs/k79-opens-wait-in-the-client.md), one run at `bfb5c89f` finished 100,084 decisions a second and refused none, and its longest write took 457 ms. Its hosts stole only 6%, so it does not say what each cure gained. In [three later runs](../../fleet/three-thousand-at-level-9.md#the-third) on noisier hosts, two refused nothing, and one refused 22,021 opens. At four times the peak, 4% of the accepted decisions expired. [The storm](z83-a-storm-sent-each-link-five-times.md) has its own file.
 
 **Test.** There is none, since it has shown only on many machines.
