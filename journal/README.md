@@ -932,7 +932,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Z82: a request stayed with a dead replica](speed/bugs/z82-a-request-stays-with-a-dead-replica.md): A request that had moved twice stayed with its third node, even if that was silent. A small one now leaves whenever some other node answers.
 - [Z83: a storm sent each link five times](speed/bugs/z83-a-storm-sent-each-link-five-times.md): Lateness made the relay repeat a storm's links, which made the nodes later. That is mended. A storm is still more than 100 shared machines can do in two seconds, so it now queues at the collector.
 - [Z83: 3,000 nodes carry less than 300 on the same machines](speed/bugs/z83-three-thousand-nodes-carry-less.md): Mended in part. At twice the peak they held requests for 48 s, and a storm made 99,790 decisions expire. They have since carried twice the peak, but a storm still holds writes up.
-- [Z84: after a power cut, 3,000 nodes are ready only after 17 s](speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md): Mended in part. Two pauses of a boot went by the fleet's size alone, and now go by a node's starvation too. The slowest machine still takes seconds to open its data, and a start under load has not become quicker.
+- [Z84: after a power cut, 3,000 nodes are ready only after 17 s](speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md): Mended in part. Two pauses of a boot went by the fleet's size alone, and now go by a node's starvation too. The slowest machine still takes seconds to open its data, and a start under load is not clearly quicker.
 
 ## Checking
 

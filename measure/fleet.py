@@ -307,7 +307,6 @@ class Generator(Machine):
             with self.history(self.part).open("rb") as file, call(self.generators[0]) as first:
                 first.sendfile(file)
                 first.shutdown(socket.SHUT_WR)
-                first.settimeout(None)
                 first.recv(1)
             return self.history(self.part).unlink()
         histories = [self.history(part) for part in range(len(self.generators))]

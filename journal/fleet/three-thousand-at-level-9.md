@@ -13,7 +13,7 @@ One machine cannot answer these, because 3,000 processes on 32 cores measure onl
 
 The cluster is the smallest that has shown these troubles: 100 servers of four cores, and twelve generators.
 
-`measure/fleet.py` played each load on plain release builds. It now scrapes the nodes before and after the measured time. Three clusters took about 375 core-hours. Waits are in ms, and *syncs* are the writes of a witness with no replica, each of which syncs two files.
+`measure/fleet.py` played each load on plain release builds. It now scrapes the nodes before and after the measured time. Four clusters took 419 core-hours. Waits are in ms, and *syncs* are the writes of a witness with no replica, each of which syncs two files.
 
 ## The first two clusters
 
@@ -50,9 +50,11 @@ A run whose generators lag by over 10 ms is void, so each row has one sound run.
 The twelve histories of a run were checked together only for the faults. The first such run had no violation in 69,616,731 records. **The checks of the other two reported 1,221 and 645 violations, and are void.**
 I had run five checks in a row, and `fleet.py check` let a quick sender's next history join the run that was still being gathered. The second verdict has times from both the second and the third run, which were different fleets with the same names of committees. The third has only "two epochs have the number 1", and a third fewer records. So I take it for the same mistake, but I had given the histories up before I read it. A sender now waits until all have sent.
 
+A fourth cluster then repeated those two runs, with the same build, seeds and faults. Their histories, checked together, had **no violation** in 70,079,876 and 68,097,019 records. They are the last two of the manual's five runs with faults, and their fleets had carried no load before.
+
 ## What each change gained by itself
 
-None was run alone on 3,000 nodes, since the budget allowed three clusters. Each entry has its own measurement, mostly simulated or on a small fleet.
+None was run alone on 3,000 nodes, since that would have taken a cluster for each. Each entry has its own measurement, mostly simulated or on a small fleet.
 
 | Change | By itself |
 |---|---|
@@ -70,7 +72,7 @@ None was run alone on 3,000 nodes, since the budget allowed three clusters. Each
 - **A start under load is much slower than a quiet one.** With no clients, the second cluster was ready 8 s after the last start, and the third took 14 to 21 with them. The witnesses relayed 2.8, 3.9 and 5.9 million messages of fallback reads meanwhile, so the longer starts had more. Those reads cannot succeed before a majority is sure. Which is cause and which effect is not known, and the third build also compares its ledgers.
 - In each of those starts the witnesses made 75,000 dials for pings alone.
 - **The storm's longest write was 11.5 s in all three runs,** which is an open's whole time to be submitted. In two runs every refusal was such an open. They are probably opens in doubt whose opener the storm removed, as in the first cluster. I followed none.
-- A zone's return costs more than its loss.
+- **A zone's return costs more than its loss,** and in the fourth cluster it held a request for 10 to 11 s. That is what it cost before any cure. Nobody has traced it.
 - One run had waits of up to 6 s in its warm-up, with no fault. It followed the hot committee's run on the same fleet.
 - At four times the peak the generators gave way first, so their late votes may be what expired. That run does not show the fleet's own limit.
 

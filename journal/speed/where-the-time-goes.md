@@ -42,7 +42,7 @@ The limits are counted [as before](#how-the-limits-were-counted), from a bystand
 | Ten elections a minute, and a p99 of 50 | The hosts, and [verdicts that still follow noise](lasting-loads.md) | 300 nodes had 10 to 22 a minute on these machines. A bare round trip had a p99 of 24 ms beside them, and a sync of 21. No run had quiet machines |
 | No write waits a second in a storm | Every node stores each of 1,000 epochs | The nodes still send 12 GB, and a rotation waits 4 s at the collector. Sending only an epoch's changes is not built |
 | Nothing refused at twice the peak | Not traced | One run of three refused 22,021 opens. Its hosts took the most, 19% |
-| Two seconds when a zone is lost | Its return | In the second cluster, the machines were 75% busy for 2 s with about 10,000 new connections |
+| Two seconds when a zone is lost | Its return, which is not traced | It held requests for 2.5 to 11.4 s, and the loss for 1.4 to 3.5. In the second cluster, the machines were 75% busy for 2 s with about 10,000 new connections |
 | Ready 5 s after the last start | The slowest node's opening of its data, and perhaps the clients' fallback reads | [An opening took up to 6 s](bugs/z84-a-large-fleet-is-slow-to-be-ready.md#on-100-machines). Under load the machines were 64% busy until they were ready, though the meter's polling is part of that |
 | Calm rotations within 1.3 times those of 0.9.0 | The commit that activates a seal | [1.4 times](the-mark-in-the-second-wave.md#five-real-nodes-against-090) on five nodes |
 

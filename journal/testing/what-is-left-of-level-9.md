@@ -11,7 +11,7 @@ The [known issues](../../docs/known-issues.md) have the symptoms, a [table](know
 | Losses and wrong answers | Y172, Y209, Z53's old payer, Y205, Y206, and what is left of Y111, Y112, Z35, Z38 and Z50 |
 | Stalls that this level's fixes brought | Y241, Y233, Y161, Y162, Y171, Y234, Y173, Y174, a log that grows once both stores have lost a pack (Z31), and what is left of Y218 and Y240 |
 | Other stalls | Z40, Z59, Z60, Z74 to Z76, Y104, Y105, Y113, Y122, Y214, Y194, Y193 |
-| Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's loss (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
+| Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's return (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
 | Misleading words and missing checks | Y232, Y230, Y231, Z61, Y156, Y157, and four faults of Z19 |
 
 These have a next step that is already known:

@@ -1,6 +1,6 @@
 # Z84: after a power cut, 3,000 nodes are ready only after 17 s
 
-> Mended in part. Two pauses of a boot went by the fleet's size alone, and now go by a node's starvation too. The slowest machine still takes seconds to open its data, and a start under load has not become quicker.
+> Mended in part. Two pauses of a boot went by the fleet's size alone, and now go by a node's starvation too. The slowest machine still takes seconds to open its data, and a start under load is not clearly quicker.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
 
@@ -60,4 +60,4 @@ Each column is one run. The second had other work on speed too, and hosts that s
 **The goal of 5 s from the last start is missed, at 8.1.** What stands in the way is the opening of the data. It took 3 to 6 s on the 14 slowest nodes. By their numbers, all 20 that took over 4 s hold a replica, and so have a log to read. And the fleet's cores were over half idle for two seconds while all waited for the last.
 Until then they had been about 90% busy, mostly with the handshakes and waves of the nodes that were already up. So those probably slow the others' opening. I did not profile an opening at that size. A boot takes 1,650 to 1,800 core-seconds in all, which is over 4 s of all 400 cores.
 
-Those starts had no clients. **Under the peak's load, three later ones took 14, 15 and 21 s from the last start,** on noisier hosts. That is no better than the tester's run. [Their counts](../../fleet/three-thousand-at-level-9.md#leads-from-the-last-runs) point to fallback reads.
+Those starts had no clients. **Under the peak's load, five later ones took 9 to 21 s from the last start,** on noisier hosts. That is not clearly better than the tester's run. [Their counts](../../fleet/three-thousand-at-level-9.md#leads-from-the-last-runs) point to fallback reads.
