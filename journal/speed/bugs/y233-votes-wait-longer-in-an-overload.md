@@ -16,6 +16,6 @@
 
 One more pair had 354 and 1,139 ms.
 
-**Cause.** By reading, the fix of [K80](k80-stolen-time-sheds-a-calm-load.md) may explain it, since a node now excuses stolen time and waits for a backlog to stand. The client changed too, but [runs that crossed the builds](y241-an-old-client-drowns-new-nodes.md) put it down to the nodes.
+**Cause.** The client changed too, but [runs that crossed the builds](y241-an-old-client-drowns-new-nodes.md) put it down to the nodes. We first blamed the fix of [K80](k80-stolen-time-sheds-a-calm-load.md), but taking it out alone changes little. With 30% of the time stolen and the client of 0.10.0, a vote's p99 was 5.9 s with it and 5.6 s without. It fell to 1.0 s once the nodes also stopped waiting for a backlog to stand (`STANDING_S` and `STALL_S`, from `5a35b1d3`). Each figure is one run of a debug build. The overload with no stolen time was not taken apart, so its cause is still unknown.
 
-**Cure.** None was tried. **Test.** None.
+**Cure.** None is known. Without those rules the nodes approved a third as many decisions in that run, and they shed calm loads again. **Test.** None.
