@@ -19,7 +19,7 @@ These have a next step that is already known:
 | Bug | Next step |
 |---|---|
 | [Y209](../clients/bugs/y209-a-narrower-token-hides-a-committee.md) | The node signs a hash of the nonce and the token on a page that it has cut down |
-| [Y241](../speed/bugs/y241-an-old-client-drowns-new-nodes.md) and [Y233](../speed/bugs/y233-votes-wait-longer-in-an-overload.md) | Both come from the nodes, and `257ab07b` is the suspect. Run them with nothing taken off the waits for theft, and try the Python and TypeScript clients |
+| [Y241](../speed/bugs/y241-an-old-client-drowns-new-nodes.md) and [Y233](../speed/bugs/y233-votes-wait-longer-in-an-overload.md) | Two rules of the ceiling on opens each delay the first refusals, and calm loads need both. Give the model of an overload a client that sends its votes again, and try the Python and TypeScript clients |
 | [Z53's old payer](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md) | Foundings that need a stamp wait for `finish-upgrade` |
 | [Y205](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left) | In a running fleet, the shard's leader could tell a copy from a node that lagged. After a power cut no design can, by a twin that no test runs |
 | [Y193 and Y194](two-late-locks-across-regions.md) | Raise a short lock's cap, and log the step before a handover |
