@@ -47,6 +47,8 @@ pub enum Event {
     /// For each shard asked about, in order: a witnessed head with everything reported before the
     /// refresh began, which the local copy holds, or `None` if no sure majority answered in time.
     Refreshed { token: Token, heads: Vec<(ShardId, Option<Head>)> },
+    /// A sounding has ended. It `was_answered` if a majority that is sure of its shard was heard since it began.
+    Sounded { token: Token, was_answered: bool },
     /// The status of each node that was reached, in order.
     Surveyed { token: Token, statuses: Vec<(NodeId, Bytes)> },
     /// What [`crate::Witness::poll`] found, in the order asked.

@@ -39,6 +39,9 @@ pub mod since {
     /// The wave that announces a record's passage may carry the active mark.
     pub const ANNOUNCED_MARKS: Level = 9;
 
+    /// The clocks of time locks and of the retention hear the fleet by soundings, and a lock's step may be slow.
+    pub const SOUNDINGS: Level = 9;
+
     /// Holds are records in the ledger, and no salvage has to guess them.
     pub const RECORDED_HOLDS: Level = 8;
 

@@ -41,8 +41,8 @@ pub(super) struct InternalCommands {
     /// When the outcomes that lack a record in the ledger are due for one, by the same clock.
     record_outcomes_at: Option<u64>,
     behind_since: Option<u64>,
-    /// The clock of the time locks. It reads the shard's own ledger, since the fleet committee's may be unreadable for
-    /// long.
+    /// The clock of the time locks. It asks the shard's own witnesses, since those of the fleet committee may be
+    /// unsure for long.
     lock_clock: ServiceClock,
     age_clock: ServiceClock,
     /// The step of age that is due, and since when. It deletes, so it waits for a roster as new as that.
@@ -66,6 +66,10 @@ impl InternalCommands {
         ballot: Ballot,
         gate: &Gate,
     ) -> Option<Due> {
+        self.lock_clock.listen(cx, gate);
+        if self.lived.is_none() {
+            self.age_clock.listen(cx, gate);
+        }
         if shard.applied < self.logged_at {
             return None;
         }
@@ -129,7 +133,8 @@ impl InternalCommands {
         commands.extend(self.step_of_age(cx, shard, gate));
         let longest_ms = shard.state.next_step_ms().filter(|_| !cx.fails_readers);
         let lengths_ms = longest_ms.map(|longest_ms| MIN_LOCK_STEP_MS..=longest_ms);
-        let probe = Probe { ledger: shard.group.shard, takes_round: true, is_capped: true };
+        let is_dense = shard.state.is_wait_ending() && cx.level >= since::SOUNDINGS;
+        let probe = Probe { ledger: shard.group.shard, takes_round: true, is_dense };
         let served_ms = self.lock_clock.advance(cx, shard, gate, probe, lengths_ms);
         commands.extend(served_ms.map(|span_ms| Command::Served { span_ms }));
         commands.extend((shard.state.level() < cx.level).then_some(Command::Tick));
@@ -185,26 +190,23 @@ impl InternalCommands {
     /// Whether a time lock runs, whose probes each take a round. Those of the retention only need the
     /// followers' clocks, which come with the answers to a dozing leader's heartbeats.
     pub fn takes_rounds(&self) -> bool {
-        self.lock_clock.probes_since().is_some()
+        self.lock_clock.is_running()
     }
 
     /// Whether a step of age waits for a read of the fleet, or for the followers' clocks.
     pub fn is_measuring_age(&self) -> bool {
-        self.lived.is_some() || self.age_clock.probes_since().is_some()
+        self.lived.is_some() || self.age_clock.is_running()
     }
 
-    /// The reads of the fleet that its clocks wait for.
-    pub fn awaited_reads(
-        &self,
-        cx: &Context<'_>,
-        shard: &Replicated,
-    ) -> impl Iterator<Item = Effect> {
-        let for_locks = self.lock_clock.probes_since().map(|since| (shard.group.shard, since));
-        let aged_since = self.lived.map(|(_, since)| since).or(self.age_clock.probes_since());
-        let wanted = for_locks.into_iter().chain(aged_since.map(|since| (fleet_shard(cx), since)));
-        wanted
-            .filter(|(shard, since)| !cx.has_read_since(*shard, *since))
-            .map(|(shard, since)| Effect::ReadFleet { shard, since })
+    /// What its clocks wait to hear from the fleet.
+    pub fn awaited_reads(&self, cx: &Context<'_>) -> impl Iterator<Item = Effect> {
+        let shard = fleet_shard(cx);
+        let for_age = match self.lived {
+            Some((_, since)) if cx.has_read_since(shard, since) => None,
+            Some((_, since)) => Some(Effect::ReadFleet { shard, since }),
+            None => self.age_clock.question(cx),
+        };
+        self.lock_clock.question(cx).into_iter().chain(for_age)
     }
 
     /// When the monotonic clock alone next makes something due.
@@ -254,7 +256,7 @@ impl InternalCommands {
         if self.lived.is_none() {
             let longest_ms = MAX_AGE_STEP_MS.min(life_ms / PARTS_OF_RETENTION);
             let lengths_ms = Some(MIN_AGE_STEP_MS.min(longest_ms)..=longest_ms);
-            let probe = Probe { ledger: fleet_shard(cx), takes_round: false, is_capped: false };
+            let probe = Probe { ledger: fleet_shard(cx), takes_round: false, is_dense: false };
             let lived_ms = self.age_clock.advance(cx, shard, gate, probe, lengths_ms);
             self.lived = lived_ms.map(|it| (it, cx.clock()));
         }

@@ -2,14 +2,18 @@
 //!
 //! It measures in short *slices*, each of which is a probe. A slice ends only once a read made at its
 //! start could have been answered: the log is applied, and the ledger witnessed, as far as they then
-//! reached, and a majority of the fleet has answered a read that began since.
+//! reached, and a majority of the fleet has answered a sounding that began since.
 //!
 //! The shard and the fleet are judged apart. A veto waits for the shard, so that must pass each *barrier* within a second.
-//! A slice that waits for the fleet sets one barrier after another, and begins a read with each.
+//! A slice that waits for the fleet sets one barrier after another, and begins a sounding with each.
 //!
 //! A veto does not wait for the fleet, and only needs a way in from there. Across regions, other committees' epochs make
-//! the gate and the read take seconds, with no fault at all. So it is enough that the fleet is *heard* in every
-//! second, which is when the gate opens further or a read ends.
+//! the gate take seconds, with no fault at all. So it is enough that the fleet is *heard* in every second, which is when
+//! the gate opens further or a sounding ends. Below level 9 a fallback read takes the place of each sounding.
+//!
+//! Shorter cuts can delay a veto for seconds too, if they keep coming: TCP waits about as long again as a connection has
+//! been cut. That matters only as a lock ends. Its soundings are then *dense*, and the time for which they are missed
+//! is taken off twice. So a lost packet costs a moment, and links that are down for most of the time stop the lock.
 //!
 //! A slice with a late barrier or a long silence has met an outage, and counts for nothing. That outage began at some time
 //! in the slice before, which is therefore taken back. So outages do not add up, however many there are.
@@ -18,11 +22,11 @@
 //! small part of the time for which it has led.
 
 use super::gate::Gate;
-use crate::Context;
 use crate::clocks::Span;
 use crate::replicated::{Barrier, Replicated};
-use crate::state::time_lock::LATE_BY_MS;
+use crate::{Context, Effect};
 use quorate_planted::planted;
+use quorate_protocol::fleet::since;
 use quorate_protocol::{Millis, ShardId};
 use std::ops::RangeInclusive;
 
@@ -30,7 +34,9 @@ use std::ops::RangeInclusive;
 /// patience, since a probe that starts just as a sync ends takes about half as long as the unluckiest request.
 const LONGEST_WAIT_MS: u64 = 1000;
 const SLICE_MS: u64 = LONGEST_WAIT_MS / 2;
-/// How long a gate that is behind may stand while reads end. This covers its waves among thousands of distant nodes.
+/// The time between two dense soundings. They count as missed from twice this on.
+const DENSE_MS: u64 = 125;
+/// How long a gate that is behind may stand while soundings end. This covers its waves among thousands of distant nodes.
 const LONGEST_GATE_MS: u64 = 4000;
 /// A change of leader loses at most one part in this many.
 const STEPS_IN_A_TENURE: u64 = 16;
@@ -49,12 +55,12 @@ pub(super) struct ServiceClock {
 /// What a clock's probes ask.
 #[derive(Clone, Copy)]
 pub(super) struct Probe {
-    /// The shard whose ledger is read from the fleet.
+    /// The shard whose witnesses are asked.
     pub ledger: ShardId,
     /// Whether a quorum must answer a round too, which costs a frame to each follower.
     pub takes_round: bool,
-    /// Whether a step counts for at most [`LATE_BY_MS`] more than its longest length.
-    pub is_capped: bool,
+    /// Whether soundings are [`DENSE_MS`] apart, each of which costs the fleet a wave.
+    pub is_dense: bool,
 }
 
 struct Step {
@@ -78,9 +84,12 @@ struct Slice {
     gate_moved_at: u64,
     heard: Heard,
     had_long_silence: bool,
+    listened_at: u64,
+    /// For how long dense soundings were overdue.
+    missed_ms: u64,
 }
 
-/// When the fleet was last heard, how far the gate was open then, and when the last finished read had begun.
+/// When the fleet was last heard, how far the gate was open then, and when the last finished sounding had begun.
 #[derive(Clone, Copy)]
 struct Heard {
     at: u64,
@@ -90,7 +99,7 @@ struct Heard {
 
 impl Heard {
     fn now(cx: &Context<'_>, gate: &Gate, probe: Probe) -> Self {
-        let read_at = cx.fleet_read_at.get(&probe.ledger).copied();
+        let read_at = cx.fleet_heard_at.get(&probe.ledger).copied();
         Self { at: cx.clock(), witnessed: gate.witnessed().length, read_at }
     }
 }
@@ -114,23 +123,38 @@ impl Slice {
             gate_moved_at: cx.clock(),
             heard,
             had_long_silence: false,
+            listened_at: cx.clock(),
+            missed_ms: 0,
         }
     }
 
-    /// Notes what the fleet has done since the last call. While the slice waits for that, it keeps probing the shard.
-    fn watch(&mut self, cx: &Context<'_>, shard: &mut Replicated, gate: &Gate, probe: Probe) {
+    /// Notes what the fleet has done since the last call.
+    fn listen(&mut self, cx: &Context<'_>, gate: &Gate, probe: Probe) {
         let (now, news) = (cx.clock(), Heard::now(cx, gate, probe));
         let is_gate_behind = self.heard.witnessed < self.ledger_length;
         let longest_ms =
             if planted!("lock-counts-a-short-cut") { LONGEST_GATE_MS } else { LONGEST_WAIT_MS };
         self.had_long_silence |= now > self.heard.at + longest_ms
             || is_gate_behind && now > self.gate_moved_at + LONGEST_GATE_MS;
+        if probe.is_dense
+            && !planted!("lock-counts-a-short-cut")
+            && !planted!("lock-runs-while-cut-off")
+        {
+            self.missed_ms +=
+                now.saturating_sub(self.listened_at.max(self.heard.at + 2 * DENSE_MS));
+        }
+        self.listened_at = now;
         if news.witnessed != self.heard.witnessed {
             self.gate_moved_at = now;
         }
         if (news.witnessed, news.read_at) != (self.heard.witnessed, self.heard.read_at) {
             self.heard = news;
         }
+    }
+
+    /// While the slice waits for the fleet, it keeps probing the shard.
+    fn renew_barrier(&mut self, cx: &Context<'_>, shard: &mut Replicated, probe: Probe) {
+        let now = cx.clock();
         if now >= self.barrier_set_at + SLICE_MS
             && !self.has_fleet_answered()
             && self.has_shard_answered(cx, shard)
@@ -166,11 +190,12 @@ impl Slice {
     fn has_met_outage(&self, cx: &Context<'_>) -> bool {
         self.barrier.is_none()
             || cx.clock() > self.barrier_set_at + LONGEST_WAIT_MS
+            || 2 * self.missed_ms > cx.clock() - self.span.began_at
             || self.had_long_silence && !planted!("lock-runs-while-cut-off")
     }
 
     fn served_ms(&self, cx: &Context<'_>, shard: &Replicated) -> Millis {
-        self.span.length_ms(cx, shard)
+        self.span.length_ms(cx, shard).saturating_sub(2 * self.missed_ms)
     }
 }
 
@@ -182,6 +207,13 @@ impl Step {
 }
 
 impl ServiceClock {
+    /// Notes what the fleet has done. This must come before each [advance](Self::advance), and goes on between them.
+    pub fn listen(&mut self, cx: &Context<'_>, gate: &Gate) {
+        if let Some(step) = &mut self.step {
+            step.slice.listen(cx, gate, step.probe);
+        }
+    }
+
     /// The time served in the step that is due, if one is. It stays due until it is [logged](Self::logged).
     /// The clock runs only while it is given the lengths that a step may have.
     pub fn advance(
@@ -199,7 +231,8 @@ impl ServiceClock {
         let afresh = Heard::now(cx, gate, probe);
         let step =
             self.step.insert(under_way.unwrap_or_else(|| Step::begin(cx, shard, probe, afresh)));
-        step.slice.watch(cx, shard, gate, probe);
+        step.probe = probe;
+        step.slice.renew_barrier(cx, shard, probe);
         let share_ms = (step.began_at - serving_since) / STEPS_IN_A_TENURE;
         let due_at = step.began_at + share_ms.min(longest_ms).max(shortest_ms);
         self.step_due_at = Some(due_at);
@@ -216,11 +249,7 @@ impl ServiceClock {
         } else {
             let length_ms = step.slice.served_ms(cx, shard);
             let served_ms = step.served_ms + length_ms as i64;
-            // The next slice may be as slow as this one, and could not be cut short.
-            let would_overrun = probe.is_capped
-                && slice_ms > SLICE_MS + LATE_BY_MS
-                && cx.clock() + slice_ms > step.began_at + longest_ms + LATE_BY_MS;
-            if (is_due || would_overrun) && served_ms >= 0 {
+            if is_due && served_ms >= 0 {
                 self.gave_step_at = Some(cx.clock());
                 return Some(served_ms as Millis);
             }
@@ -249,13 +278,26 @@ impl ServiceClock {
         }
     }
 
-    /// When the last barrier was set. Each comes with a read of the fleet.
-    pub fn probes_since(&self) -> Option<u64> {
-        Some(self.step.as_ref()?.slice.barrier_set_at)
+    pub fn is_running(&self) -> bool {
+        self.step.is_some()
+    }
+
+    /// What it waits to hear from the fleet. Each barrier comes with such a question.
+    pub fn question(&self, cx: &Context<'_>) -> Option<Effect> {
+        let Step { probe, slice, .. } = self.step.as_ref()?;
+        let dense_at = if probe.is_dense { cx.clock() - cx.clock() % DENSE_MS } else { 0 };
+        let (shard, since) = (probe.ledger, slice.barrier_set_at.max(dense_at));
+        (cx.fleet_heard_at.get(&shard) < Some(&since)).then_some(if cx.level >= since::SOUNDINGS {
+            Effect::SoundFleet { shard, since }
+        } else {
+            Effect::ReadFleet { shard, since }
+        })
     }
 
     pub fn next_deadline(&self, now: u64) -> Option<u64> {
-        let due = [self.step_due_at?, self.probes_since()? + SLICE_MS];
-        due.into_iter().filter(|at| *at > now).min()
+        let Step { probe, slice, .. } = self.step.as_ref()?;
+        let dense_at = probe.is_dense.then_some(now - now % DENSE_MS + DENSE_MS);
+        let due = self.step_due_at.map(|at| [at, slice.barrier_set_at + SLICE_MS]);
+        due.into_iter().flatten().chain(dense_at).filter(|at| *at > now).min()
     }
 }

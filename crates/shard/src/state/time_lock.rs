@@ -15,8 +15,13 @@ use std::sync::Arc;
 const STEPS: u64 = 16;
 const SHORTEST_STEP_MS: Millis = 20;
 const LONGEST_STEP_MS: Millis = 60_000;
-/// A leader that reports this much more than a step was paused or cut off, and took no vetoes.
-pub(crate) const LATE_BY_MS: Millis = 250;
+/// A leader that reports this much more than a step was paused or cut off, and took no vetoes. A step ends only once
+/// the fleet has answered, which takes seconds across regions.
+const LATE_BY_MS: Millis = 10_000;
+/// The same below level 9.
+const FORMER_LATE_BY_MS: Millis = 250;
+/// A wait is ending from the first step that leaves at most this, so for its last minute at least.
+const ENDING_MS: Millis = 2 * LONGEST_STEP_MS;
 
 #[derive(Clone, Copy)]
 pub(super) struct Timer {
@@ -35,9 +40,6 @@ impl Timer {
 
     /// Counts a step, and returns how much of the delay is left.
     fn advance(&mut self, delay_ms: Millis, span_ms: Millis, now: Millis) -> Millis {
-        let longest_ms =
-            if planted!("lock-counts-a-pause") { span_ms } else { step_ms(delay_ms) + LATE_BY_MS };
-        let span_ms = span_ms.min(longest_ms);
         if self.served_ms.is_none() {
             self.counted_from_ms = self.counted_from_ms.max(now);
         }
@@ -59,6 +61,11 @@ impl ShardState {
     /// The longest that the next [`Command::Served`](super::Command::Served) should take, if any waits.
     pub fn next_step_ms(&self) -> Option<Millis> {
         self.next_step_ms
+    }
+
+    /// Whether any wait is so near its end that a veto could lose by a few seconds of delay.
+    pub(crate) fn is_wait_ending(&self) -> bool {
+        self.is_wait_ending
     }
 
     pub(super) fn begin_wait(&mut self, serial: Serial) {
@@ -90,6 +97,9 @@ impl ShardState {
     /// executes.
     pub(super) fn apply_served(&mut self, span_ms: Millis) {
         let now = self.saved.time_ms;
+        let late_by_ms =
+            if self.rules().counts_slow_steps() { LATE_BY_MS } else { FORMER_LATE_BY_MS };
+        self.is_wait_ending = false;
         let (mut due, mut next_step_ms) = (Vec::new(), None::<Millis>);
         for (serial, proposal) in self.saved.proposals.iter_mut().filter(|(_, it)| it.is_waiting())
         {
@@ -97,9 +107,15 @@ impl ShardState {
             let (Some(delay_ms), Some(timer)) = (proposal.delay_ms, &mut proposal.timer) else {
                 unreachable!("what waits has a delay")
             };
-            match timer.advance(delay_ms, span_ms, now) {
+            let longest_ms = if planted!("lock-counts-a-pause") {
+                span_ms
+            } else {
+                step_ms(delay_ms) + late_by_ms
+            };
+            match timer.advance(delay_ms, span_ms.min(longest_ms), now) {
                 0 => due.push(*serial),
                 left_ms => {
+                    self.is_wait_ending |= left_ms <= ENDING_MS;
                     let own = left_ms.clamp(SHORTEST_STEP_MS, step_ms(delay_ms));
                     next_step_ms = Some(next_step_ms.map_or(own, |least| least.min(own)));
                 }

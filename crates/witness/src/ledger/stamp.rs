@@ -28,6 +28,11 @@ impl Rank {
     }
 }
 
+impl Rank {
+    /// Nobody has news for a node of this rank.
+    pub const HIGHEST: Self = Self { lineage: u32::MAX, round: u64::MAX, length: u64::MAX };
+}
+
 impl Stamp {
     pub fn rank(self) -> Rank {
         Rank { lineage: self.ballot.lineage, round: self.ballot.round, length: self.head.length }

@@ -61,6 +61,8 @@ rules! {
     can_shelve: since::SHELF,
     /// Expiries can be leased before they are due.
     leases_ahead: since::LEASES_AHEAD,
+    /// A step of a time lock counts in full although it ends seconds late.
+    counts_slow_steps: since::SOUNDINGS,
 }
 
 // A running node has all of these in force. They are off only while it replays an older log.

@@ -174,3 +174,48 @@ fn a_lock_stands_still_while_its_shard_is_cut_off_again_and_again() {
         assert_eq!(said, Ok(Outcome::Vetoed), "{cut_ms} and {joined_ms} ms");
     }
 }
+
+/// Y172. On real links, TCP's back-off can keep a veto out for seconds of this.
+#[test]
+fn a_lock_stands_still_through_cuts_of_under_a_second() {
+    for scenario in [Scenario::calm(9, 3, 1), Scenario::calm(40, 3, 1)] {
+        for (cut_ms, joined_ms) in [(700, 150), (900, 300), (600, 100)] {
+            let (mut script, replicas) = locked(scenario.clone(), 4000);
+            let takeover = begin_takeover(&mut script, replicas[0]);
+            let outsiders = script.others(&replicas);
+            for _ in 0..40 {
+                script.world.isolate(&outsiders);
+                script.world.sleep(cut_ms);
+                script.world.cuts.clear();
+                script.world.sleep(joined_ms);
+            }
+            let said = script.send(outsiders[0], takeover.vote(Choice::Veto));
+            assert_eq!(said, Ok(Outcome::Vetoed), "{cut_ms} and {joined_ms} ms");
+        }
+    }
+}
+
+/// Y171 and Y193. The last rotation takes over two seconds here, and so can the first step and the last.
+#[test]
+fn a_lock_is_seconds_late_at_most_however_far_its_regions_are_and_however_long_it_is() {
+    for seed in 0..8 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut draw = |count: usize| rng.random_range(0..count);
+        let (nodes, delay_ms) =
+            ([12, 39][seed as usize % 2], [5000, 40_000][seed as usize / 2 % 2]);
+        let zone_trips_ms = [[200, 300, 350], [350, 300, 200], [400, 400, 400]][draw(3)];
+        let scenario = Scenario { zone_trips_ms, ..spread(nodes, 1) };
+        let took_ms = ms_of_a_lock(scenario, delay_ms, 2 + draw(3), 0);
+        println!("seed {seed}: {delay_ms} ms on {nodes} nodes at {zone_trips_ms:?} took {took_ms}");
+        assert!((delay_ms..delay_ms + 12_000).contains(&took_ms), "seed {seed}: {took_ms} ms");
+    }
+}
+
+/// A frame that is lost here is lost for good, which is worse than TCP's delay of it.
+#[test]
+fn a_lock_runs_across_regions_that_lose_one_frame_in_a_hundred() {
+    let scenario = Scenario { zone_trips_ms: [200, 300, 350], loss: 0.01, ..spread(12, 1) };
+    let took_ms = ms_of_a_lock(scenario, 40_000, 2, 0);
+    println!("it took {took_ms} ms");
+    assert!((40_000..60_000).contains(&took_ms), "{took_ms} ms");
+}
