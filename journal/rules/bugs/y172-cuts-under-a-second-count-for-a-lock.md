@@ -1,6 +1,6 @@
 # Y172: cuts of under a second count for a lock
 
-> Open, and in 0.10.0 too. A veto can lose while the links flap quickly, which breaks promise L.
+> Mended at level 9, and still in 0.10.0. A veto could lose while the links flapped quickly, which broke promise L.
 
 **Found by** a model tester, on release builds of `fb691c2c`.
 
@@ -8,8 +8,8 @@
 
 **How it showed.** A veto that was sent 1.5 s early lost in one of ten trials, and that did not repeat. On 0.10.0, one that was sent 4.1 s early lost in one of four.
 
-**Cause.** It is not traced. The leader's reads probably pass in the gaps, while the veto's connection stays in TCP's back-off.
+**Cause.** A silence of up to a second counted in full. So the lock ran whenever the leader's reads passed in the gaps, while a veto's connection could stay in TCP's back-off for ten seconds.
 
-**Cure.** None was tried.
+**Fix.** As a lock ends, the fleet is [sounded](../soundings.md) eight times a second, and missed time is taken off twice. That entry has the figures and the cost.
 
-**Test.** None.
+**Test.** `a_lock_stands_still_through_cuts_of_under_a_second`, in the simulator's `locks/regions.rs`.

@@ -39,3 +39,5 @@ A leader makes no more rounds or reads than on a calm day, which is two a second
 By calculation that is about twenty seconds for a lock of up to 16 minutes, and 2% of a longer one. It is why the lock of 5 s takes longer than the 6.2 s of release 0.9.0.
 And where the fleet is heard less often than once a second, both clocks run slower in proportion.
 By calculation, 3,000 nodes on three continents with no leading zones are heard every 1.5 s at the worst. That was not run.
+
+[Soundings](../soundings.md) have since ended both at level 9.
