@@ -61,9 +61,9 @@ pub async fn check_fleet_is_off(old: Vec<Node>, suspects: Suspects) -> Result<()
                  hold. If that key is of some other fleet, stop its node until proving is closed"
             ),
             Some((Err(Silent), Node { id, peer_address, .. })) => bail!(
-                "something takes calls at {peer_address} and does not answer, so node {id} of the old fleet may only \
-                 be paused, and closing proving would let each committee rotate in two ways; end that process for \
-                 good first. If it is another program, stop it or block that port until proving is closed"
+                "a machine runs at {peer_address} and neither answers nor refuses calls, so node {id} of the old fleet \
+                 may only be paused, and closing proving would let each committee rotate in two ways; end that process \
+                 for good first. If it is another program or a firewall, have that port refuse calls until proving is closed"
             ),
         }
     }

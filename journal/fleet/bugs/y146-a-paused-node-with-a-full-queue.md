@@ -1,6 +1,6 @@
 # Y146: proving closes beside a paused node whose queue of calls is full
 
-This is open.
+> A call that times out now clears an address only if its machine does not refuse a call to port 0 either.
 
 **Found by** a model that tested the fix of Z38 on real processes.
 
@@ -8,7 +8,7 @@ This is open.
 
 **Cause.** The kernel drops calls to a full queue without a word, and `who_answers` takes a call that times out for a machine that is gone.
 
-**Why no default is safe.** Take two executions.
+**Why it was left open at first.** Take two executions.
 
 1. The old machines have burnt. Every packet to them vanishes. The restored fleet must be able to close proving, or it takes no new request for ever.
 2. The old nodes are paused, and checks have filled the queues of their ports. Every packet to those ports vanishes. The restored fleet must not close proving, since the old one may go on.
@@ -23,4 +23,11 @@ The restored fleet sees the same in both, however long it waits. So a rule that 
 | Ping the machine, or call a closed port | A firewall hides both. A machine that answers may be another that has the address, or one whose port was blocked on purpose |
 | A longer queue | It only takes more checks |
 
-**Test.** `proving_does_not_close_beside_a_paused_node_whose_queue_of_calls_is_full` is expected to fail. A listener with a full queue stands for the node.
+**Fix.** That argument looks at one port. A paused node's kernel still runs, and refuses a call to any closed port, while a burnt machine refuses nothing. The table rejected that call because it does not settle every case. But to refuse the order is safe wherever it answers, so it need not.
+After a timeout, `who_answers` calls port 0 of the same host. No program can listen there, so the call reaches none. If it is refused, the machine runs, and the order is refused.
+
+**Left.** A firewall that drops calls to port 0 hides the machine, which then looks suspended, as in [Z38](z38-proving-closed-beside-a-paused-fleet.md).
+
+**Cost.** One more second for each 256 old nodes that are silent (calculated). A machine that runs and drops calls to an old peer port blocks the order, until that port refuses them.
+
+**Test.** `proving_does_not_close_beside_a_paused_node_whose_queue_of_calls_is_full`. A listener with a full queue stands for the node. The planted bug is `a-full-queue-is-a-burnt-machine`.

@@ -8,9 +8,9 @@
 
 **Fix.** The two are timed apart. A call that is taken and then gets no answer refuses the order, and `restore --close-proving` too. A call that is refused, or that another program answers or closes, clears the address as before.
 
-**Left.** A machine that is suspended, or cut off, looks exactly like one that has burnt, and a restore exists for the second. So do a paused node whose queue of connections is full, and a second restore of the backup at addresses that nobody lists. To refuse on silence would let no fleet close after the loss of its machines.
+**Left.** A machine that is suspended, or cut off, looks exactly like one that has burnt, and a restore exists for the second. So does a second restore of the backup at addresses that nobody lists. To refuse on silence would let no fleet close after the loss of its machines.
 The restored fleet cannot fence the old one either, since they share nothing that the old one must consult. So closing stays the fleet committee's word for those cases.
 
-**Cost.** A program that holds an old peer port and says nothing for five seconds must be stopped, or its port blocked, until proving is closed.
+**Cost.** A program that holds an old peer port and says nothing for five seconds must be stopped, or its port made to refuse calls, until proving is closed.
 
 **Test.** `proving_does_not_close_beside_a_fleet_that_is_only_paused`, for the order and the restore's option. The planted bug is `a-paused-fleet-is-off`.

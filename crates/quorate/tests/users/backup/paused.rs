@@ -30,7 +30,6 @@ fn proving_does_not_close_beside_a_fleet_that_is_only_paused() {
 
 /// The listener stands for a paused node whose queue is full. Its kernel drops each further call.
 #[test]
-#[should_panic(expected = "open bug Y146")]
 fn proving_does_not_close_beside_a_paused_node_whose_queue_of_calls_is_full() {
     let desk = treasury(ONE_NODE);
     desk.ok("quorate fleet backup --out backup --timeout 60s && quorate cluster down --dir net");
@@ -44,5 +43,5 @@ fn proving_does_not_close_beside_a_paused_node_whose_queue_of_calls_is_full() {
     let _queued = std::net::TcpStream::connect(address).unwrap();
     let (code, said) =
         desk.run("quorate cluster restore --from backup --dir closed --close-proving");
-    assert!(code != 0, "open bug Y146: {said}");
+    assert!(code != 0 && said.contains("may only be paused"), "{code}: {said}");
 }
