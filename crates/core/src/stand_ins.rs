@@ -7,10 +7,13 @@
 
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::Node;
-use quorate_protocol::proof::Trust;
+use quorate_protocol::proof::{ProofError, Trust};
 use quorate_protocol::{NodeId, Refusal, Request};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+
+const WHOSE_RECEIPT: &str = "A restored fleet trusts only the nodes that ran at the time of its backup. If this \
+    receipt is by one that joined later, prove another copy of the chain, or repeat the rotations once proving is closed";
 
 /// The default is that of a fleet that was never restored.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -75,7 +78,10 @@ impl StandIns {
             Request::Prove(chain) => {
                 let never = || Refusal::invalid("this fleet was not restored from a backup");
                 let earlier = self.earlier.as_ref().ok_or_else(never)?;
-                chain.check_receipts(earlier).map_err(Refusal::invalid)
+                chain.check_receipts(earlier).map_err(|why| match why {
+                    ProofError::Receipt => Refusal::invalid(format!("{why}. {WHOSE_RECEIPT}")),
+                    why => Refusal::invalid(why),
+                })
             }
             Request::Order(signed) if signed.restore != self.restore.or(self.orders_for) => {
                 let advise = |id| {

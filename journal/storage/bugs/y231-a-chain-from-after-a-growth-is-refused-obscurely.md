@@ -1,6 +1,6 @@
 # Y231: a chain from after a growth is refused, and the error does not say why
 
-> Open. A restored fleet takes only a receipt by a node from the time of its backup. The manual says so, but the error does not.
+> A restored fleet takes only a receipt by a node from the time of its backup. The error now says so, and what to do.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0.
 
@@ -10,6 +10,8 @@
 
 **Cause.** [The manual](../../../docs/backup.md) demands a receipt by a node that was running at the time of the backup, and a node that joined later can give one too. Nothing warns of that when the chain is saved.
 
-**Cure.** None was tried. The error could name that rule. A backup after each growth avoids the case.
+**Fix.** The refusal names that rule, and the two ways on: another copy of the chain, or to repeat the rotations once proving is closed.
 
-**Test.** None.
+**Not done.** The restored fleet still does not take that receipt. Nothing in the backup vouches for the later node, and the chain does not carry the order that added it. A backup after each growth avoids the case.
+
+**Test.** The test in `users/backup.rs` that proves a chain with a stranger's receipt reads the refusal.

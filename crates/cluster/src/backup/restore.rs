@@ -11,12 +11,13 @@ use crate::fleet_file::FleetFile;
 use crate::founding::Newcomer;
 use crate::{layout, machines};
 use anyhow::{Context, Result, ensure};
+use quorate_buckets::ShelfFile;
 use quorate_client::ClusterFile;
 use quorate_core::{BackedUp, LOG_DIR, StandIn, StandIns};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_node::backup::Listing;
 use quorate_node::config::{Config, read_toml};
-use quorate_protocol::fleet::{Node, Roster};
+use quorate_protocol::fleet::{Node, Roster, check_leading_zones};
 use quorate_protocol::proof::{ProofError, Trust};
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{Link, Name, NodeId};
@@ -66,6 +67,12 @@ pub fn restore(
         shelf.is_some() || roster.shelf().is_none(),
         "the backup's old payloads and certificates are on a shelf; give its file with --shelf"
     );
+    if let Some((path, terms)) = shelf.zip(roster.shelf())
+        // A fleet's machines may have that file, and this one not.
+        && (fleet.is_none() || path.exists())
+    {
+        super::shelf::check_key(&ShelfFile::load(path)?, terms)?;
+    }
     let successors = learn_of_successors(&mut manifest, after)?;
     let trust = Trust {
         nodes: [&manifest.trust.nodes[..], &successors].concat(),
@@ -170,7 +177,14 @@ pub fn restore(
     rustix::fs::syncfs(File::open(draft.path())?)?;
     fs::rename(draft.path(), out).with_context(|| cannot_replace(out))?;
     File::open(parent)?.sync_all()?;
-    Ok(report(&manifest, &later, close_proving))
+    Ok(report(&manifest, &later, close_proving) + &advise_on_zones(&roster, &network.nodes))
+}
+
+/// Only the fleet committee can change the leading zones, since every node plans by the roster's orders.
+fn advise_on_zones(roster: &Roster, nodes: &[Node]) -> String {
+    check_leading_zones(roster.leading_zones(), nodes).err().map_or_else(String::new, |why| {
+        format!("\nThe backup's leading zones do not fit the new nodes: {why}. Name others with `quorate fleet leading-zones`.")
+    })
 }
 
 /// A restore that is killed leaves its draft, with keys and data. So that is in plain sight, and the next one removes it.

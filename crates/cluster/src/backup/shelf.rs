@@ -13,6 +13,7 @@ use anyhow::{Result, bail, ensure};
 use quorate_buckets::ShelfFile;
 use quorate_client::{Client, ClusterFile};
 use quorate_core::BackedUp;
+use quorate_protocol::fleet::ShelfTerms;
 use quorate_protocol::reply::{Gap, GapCause, NetworkView};
 use quorate_protocol::{Name, ShardId};
 use quorate_shelf::{Error, Shelf};
@@ -30,22 +31,25 @@ pub struct ShelfSummary {
     pub faults: Vec<String>,
 }
 
+/// It asks no store, since a restore must work while they are down.
+pub(super) fn check_key(file: &ShelfFile, terms: &ShelfTerms) -> Result<()> {
+    ensure!(terms.key_hash == file.key()?.hash(), "the backup's shelf has another key");
+    Ok(())
+}
+
 fn open(file: &ShelfFile, backup: &Path) -> Result<(Shelf, Vec<BackedUp>)> {
     let (_lock, manifest) = (lock_for_reading(backup)?, Manifest::load(backup)?);
     let shards = Contents::read(&Folder::new(backup), &manifest)?.shards;
     let shelf = file.open(manifest.trust.network)?;
     let terms = shards.iter().find_map(BackedUp::roster).and_then(|it| it.shelf());
-    ensure!(
-        terms.is_none_or(|it| it.key_hash == shelf.key_hash()),
-        "the backup's shelf has another key"
-    );
-    if let Some(lacking) =
-        terms.and_then(|it| it.stores.iter().find(|it| !shelf.names().any(|name| name == **it)))
-    {
-        bail!("the backup's shelf has a store `{lacking}`, which this file does not name");
-    }
-    // A wrong bucket says of every pack that it has none, and so that it is deleted.
-    if terms.is_some() {
+    if let Some(terms) = terms {
+        check_key(file, terms)?;
+        if let Some(lacking) =
+            terms.stores.iter().find(|it| !shelf.names().any(|name| name == **it))
+        {
+            bail!("the backup's shelf has a store `{lacking}`, which this file does not name");
+        }
+        // A wrong bucket says of every pack that it has none, and so that it is deleted.
         shelf.check_labels()?;
     }
     Ok((shelf, shards))

@@ -300,7 +300,11 @@ fn a_restore_behind_tls_takes_no_rival_chain_and_can_be_restored_in_turn() {
     chain.receipt = Endorsement::new(&stranger, &message);
     let refusal =
         Runtime::new().unwrap().block_on(async { connect(&desk, "restored").prove(chain).await });
-    assert!(refusal.unwrap_err().to_string().contains("not signed by a trusted node"));
+    let said = refusal.unwrap_err().to_string();
+    assert!(
+        said.contains("not signed by a trusted node") && said.contains("joined later"),
+        "{said}"
+    );
 
     desk.ok("quorate cluster down --dir net");
     close_proving(&desk, "restored");

@@ -88,6 +88,32 @@ fn stand_ins_have_the_zones_of_their_file_and_crowd_none_in_silence() {
 }
 
 #[test]
+fn a_fleet_that_is_restored_into_renamed_zones_can_be_led_in_one_of_them() {
+    let desk = Desk::new();
+    let head = "leading_zones = ['za']\nreplicas = 3\nshards = 2";
+    desk.write("old.toml", in_zones(on_hosts(head, &[11, 12, 13]), "abc"));
+    desk.write("new.toml", in_zones(on_hosts("", &[21, 22, 23]), "xyz"));
+    let dirs = [("net", [11, 12, 13]), ("restored", [21, 22, 23])]
+        .map(|(dir, hosts)| hosts.map(|host| format!("{dir}/machines/127.0.0.{host}")));
+    let _stoppers = Vec::from_iter(dirs.iter().flatten().map(|dir| Stopper(&desk, dir)));
+    let on_each = |dirs: &[String], command| {
+        dirs.iter().for_each(|dir| _ = desk.ok(&format!("quorate cluster {command} --dir {dir}")))
+    };
+    desk.ok("quorate cluster found old.toml --out net");
+    on_each(&dirs[0], "start");
+    desk.ok(&format!("{HEALTHY} --cluster net/cluster.toml"));
+    desk.ok("quorate fleet backup --out backup --timeout 60s --cluster net/cluster.toml");
+    on_each(&dirs[0], "down");
+    let restore =
+        "quorate cluster restore --from backup --dir restored --fleet new.toml --close-proving";
+    desk.exits(0, restore, "`quorate fleet leading-zones`");
+    on_each(&dirs[1], "start");
+    desk.ok(&format!("{HEALTHY} {RESTORED}"));
+    insist(&desk, &format!("{UNPINNED} fleet leading-zones zy {OPERATOR}"));
+    insist(&desk, &format!("{UNPINNED} fleet leading-zones | grep -x zy"));
+}
+
+#[test]
 fn a_second_restore_from_one_backup_takes_the_chains_that_were_saved_after_the_first() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate fleet backup --out backup");

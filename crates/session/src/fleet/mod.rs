@@ -80,8 +80,19 @@ impl Fleet<'_> {
     pub async fn lead_in(&self, zones: Vec<String>, allow_fatal_zone: bool) -> Result<Orders> {
         let network = self.confirmed().await?.network;
         check_leading_zones(&zones, &network.nodes).map_err(|why| usage(why.to_string()))?;
-        let order = Order::SetLeadingZones { from_version: network.roster_version, zones };
-        self.with_leave(order, allow_fatal_zone).await
+        // The roster knows the zones of a restored fleet's nodes only once it lists them.
+        let (from_version, mut put) = (network.roster_version, Vec::new());
+        if !zones.is_empty() {
+            self.list_stand_ins(&network, &mut put, &[]).await?;
+        }
+        let listing = (!put.is_empty()).then(|| Order::ChangeRoster {
+            from_version,
+            put,
+            remove: Vec::new(),
+        });
+        let from_version = from_version + u64::from(listing.is_some());
+        let orders = listing.into_iter().chain([Order::SetLeadingZones { from_version, zones }]);
+        self.with_leave(orders, allow_fatal_zone).await
     }
 
     /// A node gets a new key.
@@ -156,12 +167,18 @@ impl Fleet<'_> {
     ) -> Result<Orders> {
         self.list_stand_ins(network, &mut put, &remove).await?;
         let order = Order::ChangeRoster { from_version: network.roster_version, put, remove };
-        self.with_leave(order, allow_fatal_zone).await
+        self.with_leave([order], allow_fatal_zone).await
     }
 
-    async fn with_leave(&self, order: Order, allow_fatal_zone: bool) -> Result<Orders> {
-        let leave = order.allowing_a_fatal_zone().filter(|_| allow_fatal_zone);
-        self.orders(leave.into_iter().chain([order]).collect()).await
+    async fn with_leave(
+        &self,
+        orders: impl IntoIterator<Item = Order>,
+        allow_fatal_zone: bool,
+    ) -> Result<Orders> {
+        let with_leave = |order: Order| {
+            order.allowing_a_fatal_zone().filter(|_| allow_fatal_zone).into_iter().chain([order])
+        };
+        self.orders(orders.into_iter().flat_map(with_leave).collect()).await
     }
 
     /// The fleet, with a roster that most nodes have confirmed.

@@ -55,6 +55,13 @@ fn a_backup_lets_entries_go_only_once_their_packs_have_been_read_whole() {
 
     desk.ok(&format!("cp -a b.kept/. b && {again}"));
     assert!(extent(&desk, "backup")["first_index"].as_u64() > cut);
+
+    desk.ok("quorate fleet shelf new-key --out wrong.key && sed s/shelf.key/wrong.key/ shelf.toml > wrong.toml");
+    desk.exits(
+        1,
+        "quorate cluster restore --from backup --dir wrong --shelf wrong.toml",
+        "another key",
+    );
 }
 
 #[test]
