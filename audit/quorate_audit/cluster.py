@@ -281,6 +281,8 @@ class Cluster:
         await self.wipe(nodes)
         for node in nodes:
             self._snapshot(node).rename(self._data(node))
+            # With this note the node would know of its loss.
+            self._peers_file(node).with_suffix(".progress").unlink(missing_ok=True)
             with suppress(FileNotFoundError):
                 self._peers_file(node).with_suffix(".kept").rename(self._peers_file(node))
 

@@ -100,6 +100,8 @@ pub struct Found {
     /// Release 0.9.0 has since moved the node to a copy of it. That release renewed no token, and left a
     /// mark in the copy instead.
     pub has_missed_a_move: bool,
+    /// Its ledgers lack records that the node had synced under the list's token.
+    pub has_gone_back: bool,
     /// An operator has said, since the node's last start, that the node last ran on it.
     pub is_trusted: bool,
 }
@@ -117,7 +119,7 @@ pub enum Verdict {
     Empty,
     /// The node has since caught up on a directory that shares no past with it.
     Another,
-    /// The node has since run on a copy of it, or on its original.
+    /// The node has since run on a copy of it, or on its original, or has come further on it than it shows.
     Older,
     /// An old copy has been unpacked over it, or a store's folder is old or missing.
     Mixed,
@@ -182,6 +184,7 @@ pub fn judge(listed: &Listed, found: &Found) -> Verdict {
         {
             Verdict::Mixed
         }
+        (Contents::Ledgers, _) if is_named && found.has_gone_back => Verdict::Older,
         (Contents::Ledgers, _) if is_named || planted!("any-directory-counts") => Verdict::Own,
         (Contents::Ledgers, Listed::NeverRan) => Verdict::ListIsUnused,
         (Contents::Ledgers, Listed::Nothing) => Verdict::Unlisted,
@@ -262,6 +265,7 @@ mod tests {
                 last_sweep,
                 sweeps_of_stores: Vec::new(),
                 has_missed_a_move,
+                has_gone_back: false,
                 is_trusted: false,
             };
             let verdict = |is_trusted| judge(&listed, &Found { is_trusted, ..found.clone() });

@@ -72,7 +72,9 @@ pub fn reason(verdict: Verdict) -> &'static str {
         Verdict::Trusted => "An operator has said that the node last ran on this directory.",
         Verdict::Empty => "The directory has no data, or the node has yet to catch up on it.",
         Verdict::Another => "The node has since caught up on another directory.",
-        Verdict::Older => "The node has since run or stopped on a newer copy of this directory.",
+        Verdict::Older => {
+            "The node has since run or stopped on a newer copy of this directory, or had come further on it."
+        }
         Verdict::Mixed => {
             "The directory has been mixed with an old copy, or its folder `log` or `witness` is old or missing."
         }

@@ -158,7 +158,8 @@ impl KnownPeers {
         };
         match text.and_then(|text| Ok(checked::open::<Self>(&text)?.value)) {
             // Release 0.2.0 also took a peer's word for a removal.
-            Ok(known) if (known.network, known.node) == (network, node) => {
+            Ok(mut known) if (known.network, known.node) == (network, node) => {
+                known.disk.progress = own_disk::Progress::read(path);
                 return Ok(Self { removed: known.admitted.is_out(node), ..known });
             }
             Ok(_) => warn!("{} is another node's, and will be replaced", path.display()),

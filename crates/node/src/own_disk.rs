@@ -4,6 +4,10 @@
 //! A node whose directory counts starts even if it has no room to renew its token, and renews it once it
 //! can. Any other node must be able to write its list, since its last directory would go on counting.
 
+mod progress;
+
+pub use progress::{Noter, Progress};
+
 use crate::data_dir;
 use crate::known_peers::KnownPeers;
 use anyhow::{Context, Result, ensure};
@@ -51,6 +55,9 @@ pub struct Note {
     /// It has taken a dead node's place, and has yet to catch up for the first time.
     #[serde(skip_serializing_if = "Not::not")]
     is_successor: bool,
+    /// What the note beside the list said when the list was read.
+    #[serde(skip)]
+    pub progress: Option<Progress>,
     /// A restore made this node, by its file of stand-ins.
     #[serde(skip)]
     pub is_stand_in: bool,
@@ -91,6 +98,11 @@ impl Note {
         }
     }
 
+    /// The token of the directory on which the node runs, if that counts.
+    pub fn present_token(&self) -> Option<&Token> {
+        self.token.as_ref().filter(|_| !self.is_blank)
+    }
+
     pub fn has_to_catch_up(&self) -> bool {
         self.data() != Data::Own
     }
@@ -111,7 +123,7 @@ impl Note {
 
 /// Reads what there is to judge of a directory, and writes nothing.
 pub fn examine(known: &KnownPeers, dir: &Path) -> Result<Found> {
-    let Note { moves, labels_of_moves, .. } = &known.disk;
+    let Note { token, progress, moves, labels_of_moves, .. } = &known.disk;
     let has_missed_a_move = match labels_of_moves.last() {
         Some(label) if *moves > 0 => !data_dir::has_mark_of_move(dir, *moves, label)?,
         _ => false,
@@ -129,6 +141,7 @@ pub fn examine(known: &KnownPeers, dir: &Path) -> Result<Found> {
         last_sweep: data_dir::last_sweep(dir),
         sweeps_of_stores: data_dir::sweeps_of_stores(dir),
         has_missed_a_move,
+        has_gone_back: progress.as_ref().is_some_and(|it| it.is_ahead_of(dir, token.as_ref())),
         is_trusted: data_dir::is_trusted(dir, known.last_start)?,
     })
 }
@@ -170,6 +183,10 @@ pub fn start(known: &mut KnownPeers, path: &Path, dir: &Path, newest: Level) -> 
          not last cannot tell the disk from an old copy. {KEEP_THE_LIST}, delete this copy, and start the node",
         path.display()
     );
+    if verdict == Verdict::Older && found.is_named_by(&known.disk.listed()) {
+        // Otherwise it would count again as soon as its ledgers had grown, whatever its logs lack.
+        data_dir::mark_blank(dir)?;
+    }
     let drawn = verdict.counts().then(|| draw(&known.disk, dir)).and_then(warn_if_failed);
     if drawn.is_some() || verdict == Verdict::Trusted {
         known.disk.name(drawn.clone());

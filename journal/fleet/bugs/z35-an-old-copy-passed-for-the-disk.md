@@ -28,11 +28,27 @@
 
 **Left.**
 
-- A snapshot from a run that ended in a crash still counts. `nor_does_a_snapshot_from_a_run_that_ended_in_a_crash` is expected to fail.
-- So does a copy that comes back with its list, which has no cure, and old folders after a sweep that a full disk or a crash cut short.
+- A snapshot from a run that ended in a crash was left at first. [A later fix](#a-run-that-ends-in-a-crash) has narrowed that to the run's last moments.
+- A copy that comes back with its list still counts, which has no cure. So do old folders after a sweep that a full disk or a crash cut short.
 - A folder that 0.10.0 wrote has no record. It is noticed if it replaces the new one, and not if it is unpacked over it.
 - K107's stray segment did not show for the tester, and was not tried again.
 
 **Cost.** A start takes 4 more syncs, and a stop about 14, whatever the fleet's size. A copy that was taken while the node ran must be brought up to date after the stop.
 
 **Tests.** `users/backup/old_copies.rs` has each way on a real node. `own_disk/tests.rs` has damage to each byte of a record, a stop on the wrong directory, and a renewal by 0.10.0. The simulator's stage of mixed disks also draws old stores. The planted bugs are `an-old-store-counts` and `a-stop-renews-no-token`.
+
+## A run that ends in a crash
+
+The last row of the table assumed that the note must be synced before an epoch is acknowledged. It need not be, if it names only what is synced already: a note that is late, lost or torn then says too little, and never too much.
+
+So a running node writes `node.peers.progress` beside its list, on the beat of its status. It has the token, and how many records the ledgers have on disk as witnessed. A start that finds the same token reads the ledgers, and calls the directory `older` if they have fewer. It marks that directory as empty, since its ledgers would soon grow past the note while its logs stayed old.
+A store that is damaged is not judged. A repair by hand renews the token first, which voids the note.
+
+The note is one sector that is overwritten in place. So a node that cannot replace its list, and thus keeps its token, now notices an old copy too (K38), unless its file system copies on write.
+
+**Left.** A snapshot counts if no record was noted after it. Decisions make a record only once a minute. The note follows the disk by a beat, and a power cut can take the last half minute of it. `nor_does_a_snapshot_from_just_before_a_power_cut` is expected to fail. A snapshot that comes back with the note counts too.
+
+**Cost.** No sync. One write of 512 bytes into the page cache for each beat in which a ledger has grown, off the loop's thread, whatever the fleet's size. A start after a crash reads its ledgers' ends twice.
+A machine whose two volumes are imaged apart comes back as empty if the list's is the later.
+
+**Test.** `nor_does_a_snapshot_from_a_run_that_ended_in_a_crash`, whose planted bug is `a-crash-leaves-no-progress`. The drills that put a disk back behind a node's back now remove the note.

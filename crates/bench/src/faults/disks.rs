@@ -38,7 +38,8 @@ pub fn has_copy(cluster: &LocalCluster, node: NodeId) -> Result<bool> {
     Ok(paths(cluster, node)?.1.exists())
 }
 
-/// The copy gets the token of the node's last start, so that the node does not know of its loss.
+/// The copy gets the token of the node's last start, and the note of its progress goes, so that the node does not know
+/// of its loss.
 pub fn restore(cluster: &LocalCluster, node: NodeId) -> Result<()> {
     let (data, copy) = paths(cluster, node)?;
     for entry in fs::read_dir(&data)? {
@@ -47,6 +48,7 @@ pub fn restore(cluster: &LocalCluster, node: NodeId) -> Result<()> {
             fs::copy(data.join(&name), copy.join(&name))?;
         }
     }
+    _ = fs::remove_file(data.with_file_name("node.peers.progress"));
     remove(&data)?;
     Ok(fs::rename(copy, data)?)
 }

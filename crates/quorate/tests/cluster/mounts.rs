@@ -81,7 +81,9 @@ impl Network {
 
     /// Puts `copy` in place of a stopped node's data, with the token that a snapshot from its last run has.
     pub fn roll_back_unnoticed(&self, id: NodeId, copy: &str) {
-        let script = format!("d=nodes/{id}/data; cp $d/id-* {copy}; rm -r $d; mv {copy} $d");
+        let script = format!(
+            "d=nodes/{id}/data; cp $d/id-* {copy}; rm -rf $d nodes/{id}/*.progress; mv {copy} $d"
+        );
         run("sh", &["-ec", &script], self.dir.path());
     }
 
@@ -416,7 +418,7 @@ fn with_no_list_a_true_word_and_a_false_one_leave_the_nodes_the_same_files() {
     let network = Network::up(3, 3);
     let sh = |script: &str| run("sh", &["-ec", script], network.dir.path());
     let give_word = || {
-        sh("rm nodes/*/node.peers.json");
+        sh("rm nodes/*/node.peers.*");
         (0..3).for_each(|id| network.trust_disk(id));
     };
     let epoch = || network.quorate("committee show c0");

@@ -28,11 +28,13 @@ pub fn treasury(cluster: &str) -> Desk {
 
 /// The script that puts `copy` in place of the data directory of a stopped node of `net`, unnoticed.
 ///
-/// The copy gets the token of the node's last start, as a snapshot from that run has. Without that, the node
-/// would count it as an empty disk.
+/// The copy gets the token of the node's last start, as a snapshot from that run has. Without that, or with
+/// the note of its progress, the node would count it as an empty disk.
 pub fn roll_back(node: impl std::fmt::Display, copy: &str) -> String {
     let data = format!("net/nodes/{node}/data");
-    format!("cp {data}/id-* {copy} && rm -r {data} && mv {copy} {data}")
+    format!(
+        "cp {data}/id-* {copy} && rm -rf {data} net/nodes/{node}/*.progress && mv {copy} {data}"
+    )
 }
 
 /// A command that prints JSON lines until it is killed.

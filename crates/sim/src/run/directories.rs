@@ -30,6 +30,7 @@ fn directory(contents: Contents, token: Option<Token>) -> Found {
         last_sweep: None,
         sweeps_of_stores: Vec::new(),
         has_missed_a_move: false,
+        has_gone_back: false,
         is_trusted: false,
     }
 }

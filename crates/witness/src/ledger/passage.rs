@@ -43,6 +43,11 @@ impl Ledger {
         self.passage.announced
     }
 
+    /// The witnessed length in the state that was last written.
+    pub fn saved_length(&self) -> u64 {
+        self.passage.saved
+    }
+
     /// Whether the first `length` records may have a change whose passage no majority is known to have stored.
     pub fn has_unannounced_change(&self, length: u64) -> bool {
         self.passage.announced.head.length < self.passage.last_change.min(length)
