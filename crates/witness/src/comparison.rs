@@ -11,24 +11,29 @@
 //!
 //! The comparison is a roll call, in which a node of another timeline stays silent. The witness is cleared once
 //! everyone agrees whom a [ceiling](crate::poll) would wait for, or else a majority that has been running.
+//!
+//! A copy's ledgers may all just extend the original's. But every sure majority has every witnessed record. So a sure
+//! node that lacks one *denies* it, and the witness stops once a majority has denied the same one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use quorate_planted::planted;
-use quorate_protocol::ledger::Head;
+use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::majority::is_majority;
 use quorate_protocol::{NodeId, ShardId};
+use quorate_store::unless_damaged;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::fleet::Fleet;
-use crate::ledger::{Ledgers, Stamp};
+use crate::ledger::{Ledgers, Stamp, View};
 use crate::message::{Ask, Body, Delegation, Offer};
 use crate::relay::overlay::Block;
+use crate::relay::positions::Positions;
 use crate::relay::waves::WaveId;
 use crate::tally::Tally;
 use crate::{Error, gossip};
@@ -50,6 +55,8 @@ pub(crate) struct Claims {
     pub witnessed: Vec<Stamp>,
     /// The inherited orders that give nodes up.
     pub orders: Vec<u64>,
+    /// An operator has given up some of its ledgers, so the others may be of that timeline too.
+    pub is_suspect: bool,
 }
 
 impl Claims {
@@ -64,6 +71,21 @@ impl Claims {
             }
         }
         Ok(false)
+    }
+
+    /// The shards whose witnessed records a node with these ledgers denies. An unsure one may have been rolled back,
+    /// so its word counts only against a suspect.
+    pub fn denied_by(&self, ledgers: &Ledgers, is_blank: bool) -> Result<Vec<ShardId>, Error> {
+        let mut denied = Vec::new();
+        for (shard, theirs) in ledgers.shards().zip(&self.witnessed) {
+            let own = ledgers.get(shard);
+            let would_know = own.is_sure() && !planted!("timelines-nobody-denies")
+                || self.is_suspect && !is_blank && !own.is_given_up();
+            if would_know && ledgers.lacks(shard, theirs.head)? {
+                denied.push(shard);
+            }
+        }
+        Ok(denied)
     }
 }
 
@@ -82,11 +104,16 @@ pub(crate) struct Comparison {
     is_cleared: bool,
     /// Where each ledger ended at the start.
     began: Vec<Head>,
+    is_suspect: bool,
     due_at: Option<u64>,
     run: Option<Run>,
     agreed: BTreeSet<NodeId>,
-    /// Those of them that were sure of some shard.
+    /// Those of them that were sure of some shard, and denied nothing.
     running: BTreeSet<NodeId>,
+    /// For a shard and a witnessed length of its ledger, the witnesses that have denied it.
+    deniers: BTreeMap<(ShardId, u64), Positions>,
+    /// What they have witnessed of each ledger, where that differs.
+    seen: BTreeMap<ShardId, BTreeSet<Stamp>>,
     /// Those of them that lacked the newest roster.
     behind: BTreeSet<NodeId>,
     /// The nodes that an order is about to give up. Its ceiling does not wait for them either.
@@ -100,7 +127,9 @@ pub(crate) struct Comparison {
 impl Comparison {
     pub fn of(ledgers: &Ledgers) -> Self {
         let began = ledgers.shards().map(|shard| ledgers.get(shard).accepted.head).collect();
-        Self { began, ..Self::default() }
+        let is_suspect = ledgers.shards().any(|shard| ledgers.get(shard).is_given_up())
+            && !planted!("timelines-other-ledgers-are-above-suspicion");
+        Self { began, is_suspect, ..Self::default() }
     }
 
     pub fn next_deadline(&self) -> Option<u64> {
@@ -148,12 +177,35 @@ pub(crate) fn piece(
     let needs_roster = shard == fleet_shard
         && cx.comparison.behind.contains(&to)
         && is_most(cx, cx.fleet.newest().version(), &cx.comparison.agreed);
+    if needs_roster
+        && is_in_doubt(cx, shard)
+        && let Some(stamp) = least_with_the_roster(cx, shard)?
+    {
+        cx.comparison.askers.insert((to, Some((shard, after))));
+        return cx.ledgers.offer_witnessed(shard, stamp, after);
+    }
     if is_in_doubt(cx, shard) && !offer.records.is_empty() && !needs_roster {
         offer.records.clear();
         cx.comparison.askers.insert((to, Some((shard, after))));
         demand(cx, false);
     }
     Ok(offer)
+}
+
+/// The least that an agreeing node has witnessed of the fleet committee's ledger, of those that have all its rosters.
+/// The later records may be a copy's.
+fn least_with_the_roster(cx: &Context, fleet_shard: ShardId) -> Result<Option<Stamp>, Error> {
+    let orders = |view: View| view.landmarks().filter(|it| matches!(it, Record::Roster(_))).count();
+    let own = cx.ledgers.get(fleet_shard).witnessed;
+    let all = orders(cx.ledgers.view_of_held(fleet_shard, own.head));
+    let seen = cx.comparison.seen.get(&fleet_shard).into_iter().flatten();
+    for theirs in seen.filter(|it| **it < own) {
+        let view = unless_damaged(cx.ledgers.view(fleet_shard, theirs.head))?.flatten();
+        if view.is_some_and(|it| orders(it) == all) {
+            return Ok((!planted!("timelines-the-roster-brings-later-records")).then_some(*theirs));
+        }
+    }
+    Ok(None)
 }
 
 /// Tells a holder that a poll here waits for its records.
@@ -213,8 +265,9 @@ pub(crate) fn advance(cx: &mut Context) -> Result<bool, Error> {
     if cx.comparison.due_at.take_if(|at| *at <= cx.now).is_some() && is_wanted(cx) {
         let witnessed = cx.ledgers.shards().map(|it| cx.ledgers.get(it).witnessed).collect();
         let orders = cx.inheritance.orders().iter().copied().collect();
+        let is_suspect = cx.comparison.is_suspect;
         cx.comparison.run = Some(Run {
-            ask: Arc::new(Ask::Compare(Claims { witnessed, orders })),
+            ask: Arc::new(Ask::Compare(Claims { witnessed, orders, is_suspect })),
             waves: BTreeMap::new(),
             invites_at: cx.now + cx.peers.backoff(0),
             until: cx.now + (RUN_MS + cx.peers.backoff(0)) * cx.peers.stretch,
@@ -226,6 +279,12 @@ pub(crate) fn advance(cx: &mut Context) -> Result<bool, Error> {
         let launch = || cx.waves.launch(cx.now, &mut cx.peers, (roster, overlay), run.ask.clone());
         let wave = *run.waves.entry(roster).or_insert_with(launch);
         take_answers(cx, wave)?;
+        if let Some(shard) = take_denials(cx, &run.ask, roster, wave) {
+            tracing::error!(shard, "this disk holds records that most of the fleet has never had");
+            cx.ledgers.contradicted = Some(shard);
+            run.waves.into_values().for_each(|wave| cx.waves.release(wave));
+            return Ok(false);
+        }
     }
     let missing = missing(cx);
     let has_most = |roster: &u64| is_most(cx, *roster, &cx.comparison.running);
@@ -274,11 +333,32 @@ fn take_answers(cx: &mut Context, wave: WaveId) -> Result<(), Error> {
             }
         }
     }
+    for (shard, finding) in &tally.findings {
+        own.seen.entry(*shard).or_default().extend(&finding.witnessed);
+    }
     own.agreed.extend(tally.starts.keys());
     own.running.extend(tally.starts.keys().filter(|node| !tally.blank.contains(node)));
     // It counts once it is cleared, and may be needed for a majority.
     own.running.insert(cx.peers.me);
     Ok(())
+}
+
+/// Returns a shard whose witnessed records most of its witnesses have denied.
+fn take_denials(cx: &mut Context, ask: &Ask, roster: u64, wave: WaveId) -> Option<ShardId> {
+    let Ask::Compare(claims) = ask else { return None };
+    let nodes = cx.fleet.overlay(roster)?.len();
+    for (&shard, finding) in &cx.waves.tally(wave).findings {
+        let ledger = cx.ledgers.get(shard);
+        let head = ledger.witnessed.head;
+        if claims.witnessed[shard as usize].head == head && ledger.rosters_up_to(0) == [roster] {
+            let deniers = cx.comparison.deniers.entry((shard, head.length)).or_default();
+            deniers.merge(&finding.unsure);
+            if is_majority(deniers.len(), nodes) {
+                return Some(shard);
+            }
+        }
+    }
+    None
 }
 
 /// The nodes of the newest roster that have yet to agree, and that every ceiling would wait for.

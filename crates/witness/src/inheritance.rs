@@ -10,6 +10,7 @@
 //!
 //! An empty peer has no sweep to show, so the orders also wait for a [comparison](crate::comparison).
 
+use quorate_planted::planted;
 use quorate_protocol::majority::is_majority;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -121,11 +122,17 @@ pub(crate) fn handle_inventory(
     let peers = Vec::from_iter(cx.fleet.newest().nodes().iter().map(|it| it.id).filter(is_peer));
     let against = peers.iter().filter(|it| own.dissenters.contains(it)).count();
     let has_waited = cx.now >= *own.doubted_at.get_or_insert(cx.now) + PATIENCE_MS;
-    if has_waited && (is_majority(against, peers.len()) || against >= MOST_ASKED) {
+    // Its fellows never dissent, and may be most of those peers. But the nodes that it takes for written off do.
+    let roster = cx.fleet.newest().nodes();
+    let in_roster = roster.iter().filter(|it| own.dissenters.contains(&it.id)).count();
+    let is_outvoted =
+        is_majority(in_roster, roster.len()) && !planted!("timelines-the-written-off-have-no-say");
+    if has_waited && (is_majority(against, peers.len()) || against >= MOST_ASKED || is_outvoted) {
         tracing::error!("this disk holds an order that the fleet has gone on without");
         cx.ledgers.contradicted = Some(shard);
     }
-    let others = peers.into_iter().filter(|it| !own.dissenters.contains(it));
+    let is_silent = |it: &NodeId| *it != cx.peers.me && !own.dissenters.contains(it);
+    let others = roster.iter().map(|it| it.id).filter(is_silent);
     others.choose_multiple(&mut cx.rng, MOST_ASKED).into_iter().for_each(|peer| ask(cx, peer));
     Ok(())
 }

@@ -16,7 +16,7 @@ In a running fleet that node exited, and said that it held another timeline and 
 
 ## What is left
 
-These cases are Y205.
+These cases were left as Y205. [Its own file](y205-a-copy-only-extends-the-original.md) says what has become of them.
 
 - **A copy that was resumed with its memory,** and has recorded nothing on the shards where the original has rotated, still wins. After a power cut no design can do better. Its disk has shard 0 short and shard 1 long, and so has C's in this execution of five nodes: an epoch on shard 0 passes on A, B and D. The disks of A and B are copied. An epoch on shard 1 passes on A, B and C. A and B go back, and the power fails. Only two disks are lost, so that second epoch must stand. This twin is by reasoning, and no test runs it. In a running fleet the shard's leader could tell the two apart, which was not built.
 - A node that lacks the roster is given the fleet committee's ledger once a plain majority agrees. That can be the copy's, if the copy's disks, empty ones and nodes that missed the original's epoch are a majority, while all the others are down.

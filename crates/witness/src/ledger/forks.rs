@@ -16,7 +16,7 @@ use quorate_protocol::ShardId;
 use quorate_protocol::ledger::Head;
 use quorate_store::unless_damaged;
 
-use super::{Ledger, Ledgers, Stamp};
+use super::{Ledger, Ledgers, MAX_OFFER_BYTES, Stamp};
 use crate::Error;
 use crate::message::Offer;
 
@@ -45,6 +45,28 @@ impl Ledgers {
     /// Whether the local copy outranks `stamp` without holding it. One of them is an orphan, or abandoned.
     pub fn has_passed_by(&self, shard: ShardId, stamp: Stamp) -> Result<bool, Error> {
         Ok(self.get(shard).accepted >= stamp && self.lacks(shard, stamp.head)?)
+    }
+
+    /// As [`Self::offer`], but of a witnessed prefix that is held here, and with no word of what follows it.
+    pub fn offer_witnessed(
+        &self,
+        shard: ShardId,
+        stamp: Stamp,
+        after: u64,
+    ) -> Result<Offer, Error> {
+        let piece = self.prefix_at(shard, stamp.head.length).and_then(|end| {
+            let (view, base) = (self.view_of(shard, end), after.min(stamp.head.length));
+            let base = self.prefix_at(shard, base)?;
+            Ok((base.head, view.records_after(base, MAX_OFFER_BYTES)?))
+        });
+        let (base, records) = unless_damaged(piece)?.unwrap_or((stamp.head, Vec::new()));
+        Ok(Offer {
+            accepted: stamp,
+            witnessed: stamp,
+            base,
+            records,
+            ..self.offer(shard, u64::MAX)?
+        })
     }
 
     /// Decides who yields, when this copy or the offered one lacks a record that is witnessed in the other.

@@ -1,56 +1,48 @@
-//! Disks of another timeline that stop the fleet and are not named.
+//! What a rollback of the fleet, or a log that nobody asks for, still loses.
 
 use crate::script::Script;
-use quorate_core::Stop;
-use quorate_protocol::fleet::Order;
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
-use quorate_store::SimImage;
 
-/// Seven nodes whose shard's replicas were written off, which was undone by putting every disk back.
-struct Undone {
-    script: Script,
-    replicas: Vec<NodeId>,
-    /// The disks of the four other nodes, with that order.
-    abandoned: Vec<(NodeId, SimImage)>,
-}
-
-fn undo_a_write_off(seed: u64) -> Undone {
-    let mut script = Script::seeded(Scenario::calm(7, 3, 1), seed);
-    let replicas = script.replicas(0);
-    let (others, before) = (script.others(&replicas), script.back_up(&script.others(&[])));
-    script.cut_power(&replicas);
-    script.world.sleep(4000);
-    script.order(others[0], Order::WriteOff { nodes: replicas.clone() }).unwrap();
+/// The nodes see only a power cut, and so let what was open go on.
+#[test]
+#[should_panic(expected = "open bug K22: ")]
+fn a_withdrawn_decision_does_not_pass_after_the_whole_fleet_has_gone_back() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let item = script.open(0, 3_600_000);
     script.world.sleep(3000);
-    let abandoned = script.back_up(&others);
+    let disks = script.back_up(&script.others(&[]));
+    assert_eq!(script.send(0, item.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
     script.world.drop_frames();
-    script.restore(&before);
-    script.rotate(replicas[0]);
-    script.approved(replicas[0]);
-    script.world.sleep(3000);
-    script.cut_power(&script.others(&[]));
-    script.world.drop_frames();
-    Undone { script, replicas, abandoned }
-}
-
-/// Whether a node stops for the other timeline, or the status shows it.
-fn abandoned_disks_are_noticed(count: usize) -> bool {
-    let Undone { mut script, replicas, abandoned } = undo_a_write_off(1);
-    let disks = &abandoned[4 - count..];
-    script.restore(disks);
-    script.start(&script.others(&[]));
-    script.world.sleep(60_000);
-    let has_stopped = |(id, _): &(NodeId, _)| {
-        matches!(script.world.machine(*id).stopped, Some(Stop::Contradicted { .. }))
-    };
-    disks.iter().any(has_stopped)
-        || script.fleet(replicas[0]).reports.iter().any(|it| !it.branches.is_empty())
+    script.restore(&disks);
+    let outcome = script.send(0, item.vote(Choice::Approve));
+    assert_ne!(outcome, Ok(Outcome::Approved), "open bug K22: it has two outcomes");
 }
 
 #[test]
-#[should_panic(expected = "open bug Y104: ")]
-fn several_disks_with_an_abandoned_write_off_are_noticed() {
-    assert!(abandoned_disks_are_noticed(1));
-    assert!(abandoned_disks_are_noticed(3), "open bug Y104: no node stops, and none shows a fork");
+#[should_panic(expected = "open bug K4: ")]
+fn wiped_voters_take_the_log_of_a_node_that_their_shard_has_left() {
+    let mut scenario = Scenario { has_one_zone: true, ..Scenario::calm(9, 3, 1) };
+    scenario.tuning.heal_after_ms = 3000;
+    let mut script = Script::new(scenario);
+    let left = script.replicas(0)[0];
+    let asked = script.others(&[left])[0];
+    let item = script.approved(asked);
+    script.world.sleep(61_000);
+    script.cut_power(&[left]);
+    script.await_that("it was replaced", |it| !it.replicas(asked).contains(&left));
+    script.world.sleep(3000);
+    let voters = script.replicas(asked);
+    script.cut_power(&voters);
+    voters.iter().for_each(|id| script.world.machine(*id).disk.wipe());
+    script.start(&voters);
+    script.world.sleep(10_000);
+    script.start(&[left]);
+    script.world.sleep(30_000);
+    assert_eq!(
+        script.outcome(asked, &item),
+        Ok(Outcome::Approved),
+        "open bug K4: its log is unused"
+    );
 }

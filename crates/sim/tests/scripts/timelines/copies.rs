@@ -1,6 +1,7 @@
 //! A running fleet is copied, and the copy runs apart, as in a drill. The original never restarts, so no
 //! generation sets its ledger apart. Later their disks are mixed.
 
+mod denials;
 mod first_minute;
 mod other_shards;
 
