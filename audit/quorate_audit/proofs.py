@@ -222,6 +222,9 @@ def attestation_is_valid(attestation: Json, nonce: str, trust: Trust) -> bool:
 
 
 def page_is_valid(page: Json, query: Json, trust: Trust) -> bool:
+    cut_for, token = page.get("signature", {}).get("cut_for"), query.get("token")
+    if cut_for and token and cut_for != wire.bearer(query["nonce"], token):
+        return False
     return "signature" in page and any(
         _is_receipt(page["signature"]["receipt"], wire.page_message(page, query, fleet), trust)
         for fleet in (trust.network, *trust.restores)

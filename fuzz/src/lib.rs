@@ -181,7 +181,7 @@ impl Story {
                 from_now: false,
                 wait_ms: 1,
                 may_lag: true,
-                nonce: None,
+                ..FeedQuery::default()
             })),
             Request::Notices(Box::new(Subscription {
                 shard: 0,

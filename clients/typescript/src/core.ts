@@ -37,6 +37,7 @@ interface Ask {
   wait_ms: number;
   elsewhere: boolean;
   is_glance: boolean;
+  wants_token: boolean;
   body: string | null;
   permit: object | null;
 }
@@ -175,6 +176,7 @@ export class Session {
   /** It waits out a quota here, since a task that began again would spend it on the same reads. */
   async #get(ask: Ask, signal: AbortSignal, onLimit: (limit: Failure) => void): Promise<string> {
     const { path, query, wait_ms, is_glance } = ask;
+    if (ask.wants_token) return this.transport.token ?? "";
     if (!path) return sleep(wait_ms, signal).then(() => "");
     const search = new URLSearchParams(wait_ms ? { ...query, wait_ms: `${wait_ms}` } : query);
     const target = search.size ? `${path}?${search.toString()}` : path;

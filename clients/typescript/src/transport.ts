@@ -191,8 +191,13 @@ export class Transport {
     }
   }
 
+  /** What it now shows the nodes. */
+  get token(): string | undefined {
+    return this.#credentials.token;
+  }
+
   #authorization(): Record<string, string> {
-    const { token } = this.#credentials;
+    const { token } = this;
     return token ? { authorization: `Bearer ${token}` } : {};
   }
 

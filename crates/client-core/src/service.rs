@@ -114,6 +114,9 @@ pub trait Service {
         elsewhere: bool,
     ) -> Result<(Outcomes, Vec<Id>), Error>;
 
+    /// The hash of each token under which it may have asked for the last page. None, if a gateway adds the token.
+    async fn tokens(&self) -> Result<Vec<Hash>, Error>;
+
     /// Has `roster` [fetch](Roster::fetch) from a few nodes in turn, until it knows enough about `key`.
     async fn learn_roster(
         &self,

@@ -12,7 +12,7 @@ use quorate_planted::planted;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Located, Outcomes, Proof};
-use quorate_protocol::{Failure, Reply, Request, ShardId, Topic, Unknown};
+use quorate_protocol::{Failure, Id, Name, Reply, Request, ShardId, Topic, Unknown};
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::{Instant, sleep_until};
 
@@ -51,6 +51,13 @@ struct Answered {
     ahead: Vec<(u64, Result<Outcomes, Failure>)>,
 }
 
+fn as_failure(why: Error) -> Failure {
+    match why {
+        Error::Failure(why) => why,
+        why => Unknown::Disconnected { reason: why.to_string() }.into(),
+    }
+}
+
 impl Client {
     /// One page of one shard's feed, which a node has signed. The proofs in it are not verified.
     pub async fn outcomes(&self, query: FeedQuery) -> Result<Outcomes, Failure> {
@@ -62,6 +69,11 @@ impl Client {
         let wants_proofs = query.selection.proofs;
         let page = ask!(self, Request::Outcomes(query.into()), Reply::Outcomes(it) => *it)?;
         self.with_fenced_proofs(page, wants_proofs).await
+    }
+
+    /// What has taken an approval whose certificate seems to be gone, by a node's signature. It fails if that is there.
+    pub async fn why_gone(&self, committee: Name, id: Id) -> Result<GapCause, Failure> {
+        self.reader().why_gone(committee, id).await.map_err(as_failure)
     }
 
     /// Where to list the history from, for all that has opened since `bookmark`, and whether any is gone.
@@ -78,8 +90,7 @@ impl Client {
         let mut page = Box::pin(maybe_done(async move {
             match client.reader().outcomes(query).await {
                 Ok((page, _)) => client.with_fenced_proofs(page, wants_proofs).await,
-                Err(Error::Failure(why)) => Err(why),
-                Err(why) => Err(Unknown::Disconnected { reason: why.to_string() }.into()),
+                Err(why) => Err(as_failure(why)),
             }
         }));
         (&mut page).now_or_never();
@@ -89,27 +100,25 @@ impl Client {
         }
     }
 
-    /// A proof that the service has fenced off is taken from its certificate.
+    /// A proof that the service has fenced off, or that was taken out on the way, is taken from its certificate.
     async fn with_fenced_proofs(
         &self,
         mut page: Outcomes,
         wants_proofs: bool,
     ) -> Result<Outcomes, Failure> {
-        // A page that may lag has no clearances, and so does not say why a proof is missing.
+        let is_signed = page.signature.is_some();
         let is_fenced = |it: &&mut Ending| {
-            wants_proofs
-                && it.proof.is_none()
-                && it.tally.outcome == Outcome::Approved
-                && !it.tally.may_act()
+            wants_proofs && it.proof.is_none() && it.tally.outcome == Outcome::Approved
         };
         let all = page.endings.iter_mut().chain(&mut page.withheld);
-        let fetches = Vec::from_iter(all.filter(is_fenced).map(|it| self.add_proof(it)));
+        let fetches = Vec::from_iter(all.filter(is_fenced).map(|it| self.add_proof(it, is_signed)));
         stream::iter(fetches).buffer_unordered(PROOFS_AT_ONCE).try_collect::<()>().await?;
         Ok(page)
     }
 
-    async fn add_proof(&self, ending: &mut Ending) -> Result<(), Failure> {
-        match self.outlasting_limits().certificate(ending.committee, ending.id).await {
+    async fn add_proof(&self, ending: &mut Ending, is_signed: bool) -> Result<(), Failure> {
+        let client = self.outlasting_limits();
+        match client.certificate(ending.committee, ending.id).await {
             Ok(Certificate {
                 open, approvals, rejections, withdrawal, receipt, voted_ms, ..
             }) => {
@@ -117,8 +126,9 @@ impl Client {
                     Some(Proof { open, approvals, rejections, withdrawal, receipt, voted_ms });
                 Ok(())
             }
-            Err(why) if crate::why_gone(&why).is_some() => Ok(()),
-            Err(failure) => Err(failure),
+            Err(why) if crate::why_gone(&why).is_none() => Err(why),
+            Err(_) if is_signed => client.why_gone(ending.committee, ending.id).await.map(drop),
+            Err(_) => Ok(()),
         }
     }
 

@@ -3,7 +3,7 @@
 use crate::client::ask;
 use crate::{ChainError, Client, ClusterFile};
 use quorate_client_core::{Error, Learned, Live, Reader, Roster, Service};
-use quorate_crypto::PublicKey;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::attestation::Attestation;
 use quorate_protocol::fleet::{Node, RosterHistory};
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Receipt, Trust};
@@ -206,6 +206,10 @@ impl Service for Client {
     ) -> Result<(Outcomes, Vec<Id>), Error> {
         let (client, request) = (self.detour(elsewhere).await?, Request::Outcomes(query.into()));
         Ok((ask!(client, request, Reply::Outcomes(it) => *it)?, Vec::new()))
+    }
+
+    async fn tokens(&self) -> Result<Vec<Hash>, Error> {
+        Ok(self.dialer.tokens())
     }
 
     /// One node's history may lag. It may also lack a receipt that this client can use, as for an

@@ -11,7 +11,7 @@ use quorate_protocol::attestation::{
     Attestation, AttestedCommittee, AttestedDecision, AttestedDecisions,
 };
 use quorate_protocol::listing::ListedPage;
-use quorate_protocol::reply::Items;
+use quorate_protocol::reply::{GapCause, Items, Outcome};
 use quorate_protocol::stream::{Outcomes, PageContext};
 use quorate_protocol::{
     Answer, Failure, Millis, NodeId, Reply, Request, Response, Unknown, Verified,
@@ -39,6 +39,7 @@ enum Part {
     Decision(AttestedDecision),
     Page(Box<Items>),
     Outcomes(Box<Outcomes>),
+    Certified(Outcome),
     Failed(Failure),
 }
 
@@ -49,6 +50,11 @@ impl From<Answer> for Part {
             Ok(Reply::Decision(view)) => Self::Decision((&*view).into()),
             Ok(Reply::Items(page)) => Self::Page(page),
             Ok(Reply::Outcomes(page)) => Self::Outcomes(page),
+            Ok(
+                Reply::Certificate(certificate)
+                | Reply::HeldCertificate { certificate, .. }
+                | Reply::InHold { certificate, .. },
+            ) => Self::Certified(certificate.outcome),
             Ok(_) => Self::Failed(of_the_wrong_kind()),
             Err(why) => Self::Failed(why),
         }
@@ -162,7 +168,15 @@ impl Host {
                 if let Some(nonce) = query.nonce =>
             {
                 let (roster_version, shards) = (roster.version(), self.settings.charter.shards);
-                PageContext { fleet, nonce, query, roster_version, shards }.sign(&mut page, sign);
+                let gone = match parts.pop() {
+                    None | Some(Part::Certified(Outcome::Approved)) => None,
+                    Some(Part::Certified(_)) => Some(GapCause::Loss),
+                    Some(Part::Failed(why)) => Some(GapCause::behind(&why).ok_or(why)?),
+                    Some(_) => return Err(of_the_wrong_kind()),
+                };
+                let cut_for = query.cut_for;
+                PageContext { fleet, nonce, query, roster_version, shards, cut_for, gone }
+                    .sign(&mut page, sign);
                 Ok(Reply::Outcomes(page))
             }
             (Request::Listing { scope, .. }, Part::Outcomes(present)) => match parts.pop() {

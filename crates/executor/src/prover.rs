@@ -4,7 +4,7 @@ use crate::machine::{Proven, Word};
 use crate::past::Past;
 use crate::pool::Pool;
 use crate::record::{Horizon, Obstacle, Origin, ReferenceHash};
-use crate::shell::is_unanswered;
+use crate::shell::{is_unanswered, seems_gone};
 use crate::{Halt, Host};
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
@@ -38,6 +38,11 @@ const OLDER_THAN_STATE: &str = "it opened before this state's first run, so an e
 #[derive(Debug, thiserror::Error)]
 #[error("it is {}", Obstacle::Unpinned)]
 pub struct Unpinned;
+
+/// A node has signed that the service no longer holds the approval.
+#[derive(Debug, thiserror::Error)]
+#[error("the service no longer holds it")]
+pub struct Gone(pub GapCause);
 
 pub struct Prover<'a, H> {
     host: &'a H,
@@ -218,7 +223,7 @@ impl<'a, H: Host> Prover<'a, H> {
         while let Some((id, evidence)) = all.next().await {
             let claim = self.claim(id, evidence, &mut past).await;
             let is_last = claim.as_ref().is_err_and(is_unanswered);
-            claims.push(claim.map(|it| self.pool.submit(it)));
+            claims.push((id, claim.map(|it| self.pool.submit(it))));
             if is_last {
                 break;
             }
@@ -227,8 +232,14 @@ impl<'a, H: Host> Prover<'a, H> {
             self.date(Result::map_err(proof?.await, H::unproven)?, &past).await
         };
         let mut proofs = Vec::with_capacity(claims.len());
-        for claim in claims {
-            proofs.push(finish(claim).await);
+        for (id, claim) in claims {
+            proofs.push(match finish(claim).await {
+                Err(why) if seems_gone(&why) => {
+                    let cause = Box::pin(self.host.client().why_gone(committee, id)).await;
+                    Err(cause.map_or_else(Into::into, |it| Gone(it).into()))
+                }
+                proof => proof,
+            });
             if proofs.last().is_some_and(|it| it.as_ref().is_err_and(is_unanswered)) {
                 break;
             }

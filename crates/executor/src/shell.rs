@@ -2,7 +2,7 @@
 
 use crate::machine::{Answer, Census, Effect, Machine, Proven, Rules, Stay, Trouble, Word};
 use crate::program::Program;
-use crate::prover::{FETCHES_AT_ONCE, Prover, Unpinned};
+use crate::prover::{FETCHES_AT_ONCE, Gone, Prover, Unpinned};
 use crate::record::{Approval, Changes, Followed, Horizon, Order, Origin, Record};
 use crate::store::{Location, Stays, Store};
 use crate::{Halt, blind_skips};
@@ -17,7 +17,7 @@ use quorate_crypto::BulkVerifier;
 use quorate_programs::{Command, Guard, OwnChild};
 use quorate_protocol::attestation::MAX_ATTESTED;
 use quorate_protocol::proof::{Certificate, ProofError};
-use quorate_protocol::reply::{CommitteeView, GapCause, Outcome};
+use quorate_protocol::reply::{CommitteeView, Outcome};
 use quorate_protocol::stream::{FeedQuery, Outcomes, Selection};
 use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, ShardId};
 use std::collections::{BTreeMap, HashMap};
@@ -265,9 +265,10 @@ impl Executor {
             let is_lost = match certificate.map_err(Error::from) {
                 Ok(certificate) => certificate.outcome != Outcome::Approved,
                 Err(why) if is_unanswered(&why) => return Err(why),
-                Err(why) => why_gone(&why).is_some(),
+                Err(why) => seems_gone(&why),
             };
             if is_lost {
+                client.why_gone(committee, id).await?;
                 self.machine.handle_lost_hold(committee, id);
             }
         }
@@ -479,8 +480,8 @@ impl<'a, H: Host> Shell<'a, H> {
                         let judge = |(proof, id): (Result<Proven>, Id)| {
                             let proof = proof
                                 .and_then(|it| blind.into_iter().try_fold(it, blind_skips::check));
-                            proof.map_err(|why| match why_gone(&why) {
-                                Some(cause) => Trouble::Gone(cause),
+                            proof.map_err(|why| match why.downcast_ref() {
+                                Some(&Gone(cause)) => Trouble::Gone(cause),
                                 None => {
                                     self.trouble(committee, why.context(format!("decision {id}")))
                                 }
@@ -699,6 +700,6 @@ pub fn is_unanswered(why: &Error) -> bool {
     why.downcast_ref().is_some_and(Failure::is_transient) || why.is::<GoneBack>()
 }
 
-fn why_gone(why: &Error) -> Option<GapCause> {
-    quorate_client::why_gone(why.downcast_ref()?)
+pub fn seems_gone(why: &Error) -> bool {
+    why.downcast_ref().and_then(quorate_client::why_gone).is_some()
 }

@@ -193,7 +193,8 @@ impl Access {
             for key in keys {
                 let is_same = |old: &&Arc<Grant>| old.terms == terms && old.account.name == name;
                 let kept = self.grants.get(&key).filter(is_same).cloned();
-                let grant = kept.unwrap_or_else(|| Grant::new(terms.clone(), account.clone()));
+                let grant =
+                    kept.unwrap_or_else(|| Grant::of_token(key, terms.clone(), account.clone()));
                 if let Some(other) = grants.insert(key, grant)
                     && other.account.name != name
                 {

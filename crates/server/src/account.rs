@@ -188,7 +188,7 @@ fn serves_a_removal(request: &Request) -> bool {
     match request {
         Request::Vote(_) => request.is_governance() || opposes_a_decision(request),
         // A client learns the shard's time so, before it signs a proposal.
-        Request::Outcomes(query) => query.from_now && query.after.is_none() && query.wait_ms == 0,
+        Request::Outcomes(query) => query.from_now && query.after.is_none() && query.wait_ms == 0 && query.missed.is_none(),
         Request::Item { wait_ms, .. } => *wait_ms == 0,
         Request::Propose(_)
         | Request::Order(_)

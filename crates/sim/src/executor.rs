@@ -47,10 +47,9 @@ impl Executor {
             shard,
             selection,
             after,
-            from_now: false,
             wait_ms,
             may_lag,
-            nonce: None,
+            ..FeedQuery::default()
         }))
     }
 

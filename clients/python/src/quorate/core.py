@@ -44,6 +44,7 @@ class _Ask(Struct):
     wait_ms: int
     elsewhere: bool
     is_glance: bool
+    wants_token: bool
     body: str | None
     permit: dict[str, int] | None
 
@@ -164,6 +165,8 @@ class Task:
             self._answers.put((id, error))
 
     def _get(self, it: _Ask) -> bytes:
+        if it.wants_token:
+            return self._transport.token.encode()
         if not it.path:
             time.sleep(it.wait_ms / 1000)
             return b""

@@ -95,6 +95,11 @@ class Transport:
         self._last_took_s = 0.0
         self._closed = False
 
+    @property
+    def token(self) -> str:
+        """What it now shows the nodes, which may be nothing."""
+        return self._nodes.headers.get("Authorization", "").removeprefix("Bearer ")
+
     def close(self) -> None:
         self._closed = True
         self._nodes.close()

@@ -222,8 +222,7 @@ structs! {
     Branch { shard, timeline, witnessed, rival, epochs }
     BranchEpoch { committee, number, hash }
     NearLimit { name, committee, whose, used, limit }
-    FeedQuery { shard, selection, after, from_now, wait_ms, may_lag, nonce }
-    PageSignature { roster_version, shards, receipt }
+    PageSignature { roster_version, shards, cut_for, gone, receipt }
     Ending { number, committee, id, tally, opened_ms, proof }
     Proof { open, approvals, rejections, withdrawal, receipt, voted_ms }
     Invitation { id, open, epoch, epoch_hash, opened_ms }
@@ -261,6 +260,29 @@ impl Wire<pb::Outcomes> for Outcomes {
     }
 }
 nested!(Outcomes, Outcomes);
+
+impl Wire<pb::FeedQuery> for FeedQuery {
+    fn to_wire(&self) -> pb::FeedQuery {
+        pb::FeedQuery {
+            shard: self.shard,
+            selection: self.selection.to_wire(),
+            after: self.after.to_wire(),
+            from_now: self.from_now,
+            wait_ms: self.wait_ms,
+            may_lag: self.may_lag,
+            nonce: self.nonce.to_wire(),
+            missed: self.missed.to_wire(),
+        }
+    }
+    fn from_wire(wire: pb::FeedQuery) -> Result<Self, Malformed> {
+        let pb::FeedQuery { shard, selection, after, from_now, wait_ms, may_lag, nonce, missed } =
+            wire;
+        let (selection, after) = (field!(selection), field!(after));
+        let (nonce, missed, cut_for) = (field!(nonce), field!(missed), None);
+        Ok(Self { shard, selection, after, from_now, wait_ms, may_lag, nonce, missed, cut_for })
+    }
+}
+nested!(FeedQuery, FeedQuery);
 
 oneofs! {
     Request in request {

@@ -4,7 +4,7 @@ use crate::error::require;
 use crate::{Committee, Committees, Error, Reader, Service, VerifiedCertificate};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Outcomes};
-use quorate_protocol::{Failure, Id, Name, Refusal, ShardId};
+use quorate_protocol::{Failure, Id, Name, ShardId};
 use serde::Serialize;
 use std::collections::VecDeque;
 
@@ -93,8 +93,8 @@ impl CheckedPage {
             }
             let after = bookmark.after(&ending);
             let found = match ending.proof {
-                // The service may keep a held approval's proof out of the feed.
-                None if is_approval && !tally.may_act() => {
+                // The service may keep a held approval's proof out of the feed, and so may whoever carries it.
+                None if is_approval => {
                     let found = approval(reader, &committee, id).await;
                     found.map(|it| it.map(VerifiedCertificate::into_inner))
                 }
@@ -170,19 +170,13 @@ pub(super) async fn approval(
 ) -> Result<Result<VerifiedCertificate, GapCause>, Error> {
     match reader.certificate(committee, id).await {
         Ok(it) if it.outcome == Outcome::Approved => Ok(Ok(it.require_voters().map(|()| it)?)),
-        Ok(_) | Err(Error::Failure(Failure::Refused(Refusal::NoSuchCommittee))) => {
-            Ok(Err(GapCause::Loss))
-        }
-        Err(Error::Failure(why)) => why_gone(&why).map(Err).ok_or(why.into()),
-        Err(other) => Err(other),
+        Err(why) if !matches!(&why, Error::Failure(it) if why_gone(it).is_some()) => Err(why),
+        _ => reader.why_gone(committee.name(), id).await.map(Err),
     }
 }
 
-/// What took an approval that the feed has shown, if the read of its certificate fails like this.
+/// What took an approval that the feed has shown, if the read of its certificate fails like this. A refusal
+/// is not signed, so pass over an approval only once [`Reader::why_gone`] agrees.
 pub fn why_gone(why: &Failure) -> Option<GapCause> {
-    match why {
-        Failure::Refused(Refusal::PastRetention) => Some(GapCause::Retention),
-        Failure::Refused(Refusal::Interrupted | Refusal::NoSuchItem) => Some(GapCause::Loss),
-        _ => None,
-    }
+    GapCause::behind(why)
 }

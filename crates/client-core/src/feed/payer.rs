@@ -16,7 +16,7 @@ use quorate_protocol::attestation::MAX_ATTESTED;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::reply::Revocation;
 use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{Clearance, Epoch, Failure, Millis, Name, Refusal, ShardId};
+use quorate_protocol::{Clearance, Epoch, Failure, Id, Millis, Name, Refusal, ShardId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -286,7 +286,7 @@ impl Payer {
         let Some(&id) = place.owed.get(&name).and_then(VecDeque::front) else { return Ok(None) };
         let (bookmark, mut page) = (place.bookmark, Page { shard, ..Page::default() });
         let committee = match self.committees.get(reader, name).await {
-            Err(why) if is_lost(&why) => return self.settle_as_lost(name, page),
+            Err(why) if is_lost(&why) => return self.settle_as_gone(reader, name, id, page).await,
             found => found?,
         };
         let head = committee.head();
@@ -295,7 +295,9 @@ impl Payer {
                 Err(Error::Failure(Failure::Unknown(_))) => return Ok(None),
                 Ok(live) if live.revocation.is_some() => return Ok(None),
                 Ok(live) if head.config().frozen && live.hash == head.hash() => return Ok(None),
-                Err(why) if is_lost(&why) => return self.settle_as_lost(name, page),
+                Err(why) if is_lost(&why) => {
+                    return self.settle_as_gone(reader, name, id, page).await;
+                }
                 read => read?,
             };
         }
@@ -332,8 +334,14 @@ impl Payer {
         self.settle(name, page)
     }
 
-    fn settle_as_lost(&mut self, name: Name, mut page: Page) -> Result<Option<Page>, Error> {
-        page.notes.gap = Some(GapCause::Loss);
+    async fn settle_as_gone(
+        &mut self,
+        reader: &Reader<impl Service>,
+        name: Name,
+        id: Id,
+        mut page: Page,
+    ) -> Result<Option<Page>, Error> {
+        page.notes.gap = Some(reader.why_gone(name, id).await?);
         self.settle(name, page)
     }
 

@@ -5,7 +5,7 @@ use super::task::{Ask, Host};
 
 use crate::error::require;
 use crate::{Error, Learned, Live, Roster, Service};
-use quorate_crypto::PublicKey;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::stream::{FeedQuery, Outcomes};
@@ -100,7 +100,9 @@ impl Service for Host {
         asked: FeedQuery,
         elsewhere: bool,
     ) -> Result<(Outcomes, Vec<Id>), Error> {
-        let FeedQuery { shard, selection, after, from_now, wait_ms, may_lag, nonce } = asked;
+        let FeedQuery {
+            shard, selection, after, from_now, wait_ms, may_lag, nonce, missed, ..
+        } = asked;
         let query = json!({
             "committee": selection.committee,
             "prefix": selection.prefix,
@@ -110,6 +112,7 @@ impl Service for Host {
             "from_now": from_now,
             "may_lag": may_lag,
             "nonce": nonce,
+            "missed": missed,
         });
         let get = Ask { wait_ms, elsewhere, ..Ask::get(format!("/outcomes/{shard}"), query) };
         let body = self.fetch(get).await?;
@@ -118,6 +121,11 @@ impl Service for Host {
             read.or_else(|_| salvage(&body)).map_err(unreadable)?;
         require!(page.shard == shard, "the page is not one of shard {shard}");
         Ok((page, too_new))
+    }
+
+    async fn tokens(&self) -> Result<Vec<Hash>, Error> {
+        let token = self.fetch(Ask { wants_token: true, ..Ask::default() }).await?;
+        Ok(Vec::from_iter((!token.is_empty()).then(|| Hash::of(&token))))
     }
 
     async fn learn_roster(

@@ -44,6 +44,8 @@ pub(super) struct Ask {
     /// If it is empty, the host only sleeps for `wait_ms`.
     pub path: String,
     pub query: Map<String, Value>,
+    /// With no path: the host answers with its token, or with nothing if it has none.
+    pub wants_token: bool,
     /// The host adds this to the query and to its timeout.
     pub wait_ms: u32,
     /// The host first moves to another node.

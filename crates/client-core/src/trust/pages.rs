@@ -3,29 +3,40 @@
 //! The nonce keeps whoever carries them from repeating an old "now", or a page from before a loss.
 
 use super::attested::{MOST_NODES, check_fresh_receipt};
-use crate::error::invalid;
+use crate::error::{invalid, require};
 use crate::{Challenge, Error, Learned, Reader, Service};
-use quorate_crypto::BulkVerifier;
+use quorate_crypto::{BulkVerifier, Hash};
 use quorate_planted::planted;
-use quorate_protocol::stream::{FeedQuery, Outcomes, PageContext, PageSignature};
-use quorate_protocol::{Failure, Id, Refusal, Unknown};
+use quorate_protocol::reply::GapCause;
+use quorate_protocol::stream::{
+    FeedQuery, Outcomes, PageContext, PageSignature, Selection, bearer,
+};
+use quorate_protocol::{Failure, Id, Name, Refusal, Unknown};
 
 const UNSIGNED: &str = "nodes before release 0.11.0 sign none, so upgrade them first";
 
 impl Challenge {
     /// Fails unless a node that is still in the fleet signed `page` as its answer to `query` with this nonce.
+    /// If the reader has shown any `tokens`, which are given by their hashes, no other's scope may have cut it down.
     pub fn check_page(
         self,
         query: &FeedQuery,
         page: &Outcomes,
+        tokens: &[Hash],
         known: &Learned,
         verifier: &BulkVerifier,
     ) -> Result<(), Error> {
-        let &PageSignature { roster_version, shards, ref receipt } =
+        let &PageSignature { roster_version, shards, cut_for, gone, ref receipt } =
             page.signature.as_deref().ok_or(invalid(UNSIGNED))?;
         let (fleet, nonce) = (known.fleet.id, self.nonce());
-        let message = PageContext { fleet, nonce, query, roster_version, shards }.message(page);
-        check_fresh_receipt(receipt, &message, known, verifier)
+        let context = PageContext { fleet, nonce, query, roster_version, shards, cut_for, gone };
+        check_fresh_receipt(receipt, &context.message(page), known, verifier)?;
+        let is_own = |cut_for| tokens.iter().any(|it| bearer(nonce, *it) == cut_for);
+        require!(
+            tokens.is_empty() || cut_for.is_none_or(is_own),
+            "it is cut down for another token than this reader's, which something on the way has replaced"
+        );
+        Ok(())
     }
 }
 
@@ -53,7 +64,10 @@ impl<S: Service> Reader<S> {
             if let Some(signed) = &page.signature {
                 self.learn_of_signer(&signed.receipt, signed.roster_version).await?;
             }
-            match challenge.check_page(&query, &page, &self.roster.learned(), &self.verifier) {
+            let is_cut = page.signature.as_ref().is_some_and(|it| it.cut_for.is_some());
+            let tokens = if is_cut { self.service.tokens().await? } else { Vec::new() };
+            let known = self.roster.learned();
+            match challenge.check_page(&query, &page, &tokens, &known, &self.verifier) {
                 Err(why) if !planted!("reader-takes-an-altered-page") => {
                     flaw = Some(why.to_string())
                 }
@@ -61,6 +75,21 @@ impl<S: Service> Reader<S> {
             }
         }
         Err(unanswered(flaw.expect("a node was asked")).into())
+    }
+
+    /// What has taken an approval that the feed has shown, and whose certificate seems to be gone. Refusals are not
+    /// signed, so whoever carries them could have made that up. If a node has it, the failure says to try again.
+    pub async fn why_gone(&self, committee: Name, id: Id) -> Result<GapCause, Error> {
+        let selection = Selection { committee: Some(committee), ..Selection::default() };
+        let query =
+            FeedQuery { selection, from_now: true, missed: Some(id), ..FeedQuery::default() };
+        let gone = self.outcomes(query).await?.0.signature.and_then(|it| it.gone);
+        gone.ok_or_else(|| {
+            let reason = format!(
+                "approval {id} was said to be gone, but a node has signed that it is there"
+            );
+            Failure::from(Unknown::Disconnected { reason }).into()
+        })
     }
 }
 

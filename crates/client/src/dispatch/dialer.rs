@@ -11,12 +11,14 @@ use quorate_api::pb::{
 use quorate_api::{
     NETWORK_HEADER, UNDERSTANDS_HEADER, UNDERSTANDS_HOLDS, UNDERSTANDS_REASONS, decode_request,
 };
+use quorate_crypto::Hash;
 use quorate_dial::Names;
 use quorate_planted::planted;
 use quorate_protocol::NodeId;
 use rustls::{ClientConfig, pki_types::ServerName};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
+use std::sync::{Arc, Mutex, Weak};
+use std::{convert::Infallible, error::Error, time::Duration};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::sync::{Notify, oneshot};
@@ -59,6 +61,14 @@ pub(super) enum Extent {
 pub(crate) struct Dialer {
     file: Arc<ClusterFile>,
     names: Names,
+    shown: Arc<Mutex<Shown>>,
+}
+
+/// The hashes of the tokens that are in use. A stream keeps the token that it began with.
+#[derive(Default)]
+struct Shown {
+    latest: Option<Arc<Hash>>,
+    all: Vec<Weak<Hash>>,
 }
 
 impl Dialer {
@@ -66,7 +76,7 @@ impl Dialer {
         if file.tls || file.ca_file.is_some() {
             file.read_authorities()?;
         }
-        metadata(file)?;
+        metadata(file, file.read_token()?)?;
         let has_port = |address: &str| {
             let authority = address.parse::<tonic::codegen::http::uri::Authority>();
             authority.is_ok_and(|authority| authority.port_u16().is_some())
@@ -74,8 +84,32 @@ impl Dialer {
         match file.nodes.iter().find(|node| !has_port(&node.address)) {
             Some(node) => Err(ConfigError::Address(node.id)),
             None if file.nodes.is_empty() => Err(ConfigError::NoNodes),
-            None => Ok(Self { file: Arc::new(file.clone()), names: Names::default() }),
+            None => Ok(Self {
+                file: Arc::new(file.clone()),
+                names: Names::default(),
+                shown: Arc::default(),
+            }),
         }
+    }
+
+    /// The hashes of the latest stream's token, and of those of the streams that are still open.
+    pub fn tokens(&self) -> Vec<Hash> {
+        let shown = self.shown.lock().expect("no holder of this lock panics");
+        shown.all.iter().filter_map(|it| it.upgrade().as_deref().copied()).collect()
+    }
+
+    /// A stream holds the result for as long as it lasts.
+    fn show(&self, token: &str) -> Arc<Hash> {
+        let Shown { latest, all } = &mut *self.shown.lock().expect("no holder of this lock panics");
+        let digest = Hash::of(token.trim().as_bytes());
+        latest.take_if(|it| **it != digest);
+        all.retain(|it| it.strong_count() > 0);
+        let new = || {
+            let it = Arc::new(digest);
+            all.push(Arc::downgrade(&it));
+            it
+        };
+        latest.get_or_insert_with(new).clone()
     }
 
     pub fn listed(&self) -> &[NodeEntry] {
@@ -89,7 +123,8 @@ impl Dialer {
         query: InboxQuery,
         heard: Arc<Notify>,
     ) -> Result<Streaming<NoticeBatch>, BoxError> {
-        let call = tonic::Request::from_parts(metadata(&self.file)?, Extensions::new(), query);
+        let metadata = metadata(&self.file, self.file.read_token()?)?;
+        let call = tonic::Request::from_parts(metadata, Extensions::new(), query);
         let note = move |frame| {
             heard.notify_one();
             frame
@@ -147,7 +182,9 @@ impl Dialer {
         is_arriving: Arc<AtomicBool>,
         deliver: impl Fn(ResponseBatch),
     ) -> Result<Infallible, BoxError> {
-        let metadata = metadata(&self.file)?;
+        let token = self.file.read_token()?;
+        let _in_use = token.as_deref().map(|it| self.show(it));
+        let metadata = metadata(&self.file, token)?;
         let flag = is_arriving.clone();
         let note = move |frame| {
             flag.store(true, Relaxed);
@@ -196,12 +233,12 @@ fn writing_after(
     })
 }
 
-fn metadata(file: &ClusterFile) -> Result<MetadataMap, ConfigError> {
+fn metadata(file: &ClusterFile, token: Option<String>) -> Result<MetadataMap, ConfigError> {
     let mut metadata = MetadataMap::new();
     metadata.insert(NETWORK_HEADER, file.fleet_id().to_string().parse().expect("hex is ASCII"));
     let understood = format!("{UNDERSTANDS_HOLDS}, {UNDERSTANDS_REASONS}");
     metadata.insert(UNDERSTANDS_HEADER, understood.parse().expect("it is ASCII"));
-    if let Some(token) = file.read_token()? {
+    if let Some(token) = token {
         let header = format!("Bearer {token}").parse().map_err(|_| ConfigError::Token)?;
         metadata.insert("authorization", header);
     }

@@ -8,7 +8,7 @@ use quorate_client::{Challenge, Client, ClusterFile, Moment, Roster, Turn};
 use quorate_crypto::SecretKey;
 use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::{Choice, Endorsement, Subject, Vote};
+use quorate_protocol::{Choice, Endorsement, Refusal, Subject, Vote};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
@@ -392,4 +392,50 @@ fn a_balancer_cannot_hide_a_shard_from_the_feed() {
     let _relay = serve_relay(&desk, "relayed.toml", |_| true, hide);
     let executor = "quorate executor --state state.db --once --from-start -c relayed.toml -- true";
     desk.exits(UNKNOWN, executor, "one of 2 shards");
+}
+
+#[test]
+fn a_balancer_cannot_pass_an_approval_off_as_gone() {
+    static REFUSES: AtomicBool = AtomicBool::new(true);
+    let strip = |response: &mut pb::Response| match kind(response) {
+        Some(Kind::Outcomes(page)) => page.endings.iter_mut().for_each(|it| it.proof = None),
+        Some(Kind::Certificate(_)) if REFUSES.load(SeqCst) => {
+            response.answer = Some(Answer::Refused(Refusal::PastRetention.to_wire()))
+        }
+        _ => {}
+    };
+    let payers = Payers::new(treasury(ONE_NODE));
+    let Payers { desk, genesis, .. } = &payers;
+    let _relay = serve_relay(desk, "relayed.toml", |_| true, strip);
+    let executor = format!("{PAYER} executor --committee treasury --genesis {genesis} --once");
+    let pay = "--state state.db --from-start --allow-gaps -c relayed.toml -- sh -c 'cat >> paid'";
+    desk.exits(UNKNOWN, &format!("{executor} {pay}"), "has signed that it is there");
+    REFUSES.store(false, SeqCst);
+    desk.ok(&format!("{executor} {pay}"));
+    assert_eq!(desk.read("paid").lines().count(), 1, "its bookmark had not passed it");
+    assert!(payers.is_paid_by_the_library("relayed.toml", 0));
+}
+
+/// An approval that a freeze has held is fetched by itself after the thaw.
+#[test]
+fn a_balancer_cannot_pass_an_approval_that_is_owed_off_as_gone() {
+    let refuse = |response: &mut pb::Response| {
+        if let Some(Kind::Certificate(_)) = kind(response) {
+            response.answer = Some(Answer::Refused(Refusal::NoSuchItem.to_wire()))
+        }
+    };
+    let Payers { desk, id, genesis } = Payers::new(treasury(ONE_NODE));
+    let _relay = serve_relay(&desk, "relayed.toml", |_| true, refuse);
+    let executor = format!("{PAYER} executor --committee treasury --genesis {genesis} --once");
+    let pay = |file| {
+        format!(
+            "{executor} --state state.db --from-start --allow-gaps -c {file} -- sh -c 'cat >> paid'"
+        )
+    };
+    desk.json(&format!("quorate rotation propose treasury --freeze --approve {HONEST}"));
+    desk.exits(HELD, &pay("relayed.toml"), "");
+    desk.json(&format!("quorate rotation propose treasury --unfreeze --approve {HONEST}"));
+    desk.exits(UNKNOWN, &pay("relayed.toml"), "has signed that it is there");
+    desk.ok(&pay("net/cluster.toml"));
+    assert!(desk.read("paid").contains(&id));
 }

@@ -181,11 +181,11 @@ impl Quorate for Narrowing {
 }
 
 #[test]
-#[should_panic(expected = "open bug Y209: ")]
 fn a_balancer_hides_no_committee_from_the_feed_with_a_narrower_token() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate committee found vault alice.pub --threshold 1");
     let hidden = desk.id("quorate decision open treasury rent --approve -k alice.key -k bob.key");
+    let own = desk.id("quorate decision open vault wages --approve -k alice.key");
     let credential =
         |name, read| format!("[{name}]\ntokens = ['{name}-0123456789abcdef']\nread = ['{read}']\n");
     desk.write("who.toml", credential("all", "*") + &credential("few", "vault"));
@@ -199,11 +199,18 @@ fn a_balancer_hides_no_committee_from_the_feed_with_a_narrower_token() {
         desk.ok(&format!("curl -si {}/v1/network", node.http)).contains(" 401 ")
     });
     let _balancer = serve_before_node(&desk, "balancer.toml", Narrowing);
-    let pay = |state, file| {
+    let pay = |state: &str, file: &str| {
         let options = format!("--state {state}.db --once --from-start -c {file}");
         let (code, _) = desk.run(&format!("quorate executor {options} -- sh -c 'cat >> {state}'"));
         (code, desk.run(&format!("grep {hidden} {state}")).0 == 0)
     };
     assert_eq!(pay("direct", "net/cluster.toml"), (0, true));
-    assert!(pay("balanced", "balancer.toml") != (0, false), "open bug Y209: it has passed over it");
+    assert_eq!(pay("balanced", "balancer.toml"), (6, false));
+
+    // The narrow token's own reader is served, and so is one that leaves the token to the balancer.
+    desk.ok("sed 's/all-0123/few-0123/' balancer.toml > few.toml; sed '/^token/d' balancer.toml > none.toml");
+    for state in ["few", "none"] {
+        assert_eq!(pay(state, &format!("{state}.toml")), (0, false));
+        assert!(desk.read(state).contains(&own));
+    }
 }

@@ -5,11 +5,14 @@ use quorate_client::{Challenge, Fleet, Moment, Roster};
 use quorate_crypto::Hash;
 use quorate_protocol::proof::Trust;
 use quorate_protocol::reply::{GapCause, Outcome, Tally};
-use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, PageContext, Selection};
+use quorate_protocol::stream::{
+    Bookmark, Ending, FeedQuery, Outcomes, PageContext, Selection, bearer,
+};
 use quorate_protocol::{Endorsement, Id, Nonce};
 use serde_json::json;
 
 const NONCE: Nonce = Nonce(*b"drawn just now..");
+const TOKEN: &str = "the-readers-own-token";
 
 fn bookmark(number: u64) -> Bookmark {
     Bookmark { number, generation: 2, term: 7, time_ms: OPENED_MS + 50, ..Bookmark::default() }
@@ -28,7 +31,8 @@ fn ending(number: u64, outcome: Outcome) -> Ending {
 }
 
 fn context(nonce: Nonce, query: &FeedQuery) -> PageContext<'_> {
-    PageContext { fleet: trust().network, nonce, query, roster_version: 0, shards: 4 }
+    let (fleet, cut_for, gone) = (trust().network, None, None);
+    PageContext { fleet, nonce, query, roster_version: 0, shards: 4, cut_for, gone }
 }
 
 /// What each shows, and whether it counts as the answer to `query()`.
@@ -56,8 +60,23 @@ fn pages(nonce: Nonce) -> Vec<(&'static str, bool, Outcomes)> {
     };
     let to = |other: FeedQuery| signed("node", context(nonce, &other));
     let only = |selection| to(FeedQuery { selection, ..query() });
+    let cut_for = |token: &str| {
+        let cut_for = Some(bearer(nonce, Hash::of(token.as_bytes())));
+        signed("node", PageContext { cut_for, ..own })
+    };
+    let mut shown_as_whole = cut_for("another-token");
+    shown_as_whole.signature.as_mut().unwrap().cut_for = None;
     vec![
         ("as it was signed", true, altered(|_| ())),
+        ("cut down for the reader's token", true, cut_for(TOKEN)),
+        ("cut down for another token", false, cut_for("another-token")),
+        ("cut down, and shown as whole", false, shown_as_whole),
+        ("about a missed approval", false, to(FeedQuery { missed: Some(Id::ZERO), ..query() })),
+        (
+            "an approval is shown as gone",
+            false,
+            altered(|it| it.signature.as_mut().unwrap().gone = Some(GapCause::Retention)),
+        ),
         (
             "with another outcome than an approval",
             true,
@@ -120,7 +139,8 @@ fn signed_pages() {
         // The real check takes no nonce but its own, so the case is made again for that.
         let challenge = Challenge::new(Moment::now());
         let (.., fresh) = pages(challenge.nonce()).remove(nth);
-        let verdict = challenge.check_page(&asked, &fresh, &known, &Default::default());
+        let tokens = [Hash::of(TOKEN.as_bytes())];
+        let verdict = challenge.check_page(&asked, &fresh, &tokens, &known, &Default::default());
         assert_eq!(verdict.is_ok(), valid, "{what}");
         let message = valid.then(|| hex::encode(context(NONCE, &asked).message(&published)));
         json!({"what": what, "valid": valid, "message": message, "page": published})
@@ -128,7 +148,10 @@ fn signed_pages() {
     let vectors = json!({
         "trust": trust,
         "retired": retired,
-        "query": {"shard": asked.shard, "prefix": asked.selection.prefix, "after": asked.after, "nonce": NONCE},
+        "query": {
+            "shard": asked.shard, "prefix": asked.selection.prefix, "after": asked.after, "nonce": NONCE,
+            "token": TOKEN,
+        },
         "pages": Vec::from_iter(pages(NONCE).into_iter().enumerate().map(case)),
     });
     check("pages.json", vectors);

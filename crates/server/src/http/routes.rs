@@ -216,11 +216,23 @@ fn streams(table: Table) -> Table {
             wait_ms,
             may_lag,
             nonce,
+            missed,
         } = page;
+        let (wait_ms, cut_for) = (wait_ms.0, None);
         let selection = Selection { committee, prefix, proofs, times };
         Request::Outcomes(
-            FeedQuery { shard, selection, after, from_now, wait_ms: wait_ms.0, may_lag, nonce }
-                .into(),
+            FeedQuery {
+                shard,
+                selection,
+                after,
+                from_now,
+                wait_ms,
+                may_lag,
+                nonce,
+                missed,
+                cut_for,
+            }
+            .into(),
         )
     })
 }
@@ -430,6 +442,8 @@ parameters! {
         #[serde(default)] may_lag: bool,
         /// With one, the node signs the page.
         nonce: Option<Nonce>,
+        /// With `nonce` and `committee`: an approval whose certificate the reader did not get.
+        missed: Option<Id>,
         #[serde(default)] wait_ms: WaitMs,
     }
     Place { committee: Name, bookmark: Box<Bookmark> }

@@ -134,6 +134,10 @@ impl Service for &Network {
         Ok((*page, Vec::new()))
     }
 
+    async fn tokens(&self) -> Result<Vec<quorate_crypto::Hash>, Error> {
+        Ok(Vec::new())
+    }
+
     async fn learn_roster(
         &self,
         _: &Roster,
