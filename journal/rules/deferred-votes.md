@@ -57,7 +57,7 @@ Before the revocation has its quorum, the thief's votes still count at once. Oth
 
 A vote that was acknowledged before the revocation stays counted, by promise D. If one honest vote then completes the decision, it is held. Members see that vote on the open decision, and can reject it first.
 
-The answer reuses `unsettled`, so that clients of 0.9.0 can read it. Its text therefore says "the latest was refused" before the true reason.
+The answer reuses `unsettled`, so that clients of 0.9.0 can read it. Its text said "the latest was refused" before the true reason, which was K100. Those words are now part of the reason, and only where a copy was refused. A Rust client of 0.10.0 or earlier still prints them.
 
 ## What checks it
 

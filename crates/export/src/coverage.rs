@@ -108,7 +108,7 @@ pub struct Coverage {
     pub dating: Option<Dating>,
     /// Where the shard was when the export began, for `--after`.
     pub(super) bookmark: Option<Box<Bookmark>>,
-    /// If it was read from an export: the proposals that were open, and any `--until`.
+    /// If it was read from an export: the proposals that were open, and any `--until` that cut a decision off.
     #[serde(skip)]
     open_proposals: Vec<Id>,
     #[serde(skip)]

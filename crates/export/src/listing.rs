@@ -1,6 +1,6 @@
 //! Reads a committee's history in several stretches at once, since each page waits for a round.
 
-use crate::dates::bounds;
+use crate::dates::{bounds, is_certain};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use quorate_client::Client;
 use quorate_crypto::Hash;
@@ -69,6 +69,25 @@ pub(crate) async fn is_short(
 ) -> Result<bool, Failure> {
     let page = client.history(committee, Some(before(since.saturating_sub(1))), MAX_PAGE).await?;
     Ok(page.next.is_none())
+}
+
+/// Whether any decision is dated at `date_ms` or later, or may have been until the retention dropped it.
+pub(crate) async fn has_any_from(
+    client: &Client,
+    committee: Name,
+    (time_ms, date_ms): (Millis, Millis),
+) -> Result<bool, Failure> {
+    let mut after = Some(before(date_ms.saturating_sub(1).min(Millis::MAX >> 16)));
+    while after.is_some() {
+        let page = client.history(committee, after, MAX_PAGE).await?;
+        if page.decisions.iter().any(|it| it.opened_ms >= date_ms)
+            || page.gaps.iter().any(|it| is_certain(it) && it.until_ms >= time_ms)
+        {
+            return Ok(true);
+        }
+        after = page.next;
+    }
+    Ok(false)
 }
 
 /// No proposal that was open at `time` or later opened before this.

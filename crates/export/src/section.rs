@@ -21,11 +21,13 @@ use quorate_gate_api::VoucherError;
 use quorate_pins::unverified;
 use quorate_planted::planted;
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::listing::{Listing, ListingScope};
+use quorate_protocol::listing::{ListedDecision, Listing, ListingScope};
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::reply::{DecisionView, GapCause, Items, Outcome, ProposalView};
 use quorate_protocol::stream::{Ending, FeedQuery, Selection};
-use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Reference, Refusal};
+use quorate_protocol::{
+    Epoch, EpochNumber, Failure, Id, Millis, Name, Reference, Refusal, Unknown,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashSet};
 use std::{ops::Range, sync::Arc};
@@ -47,6 +49,7 @@ pub enum Entry {
         version: Version,
         committee: Name,
         since_ms: Option<Millis>,
+        /// Absent if it cuts nothing off.
         until_ms: Option<Millis>,
     },
     Proposal(Box<ProposalView>),
@@ -355,6 +358,10 @@ impl Export {
             None => Period::of(asked, &page),
         };
         let dates = period.dates.clone();
+        let until = match until {
+            Some(it) if listing::has_any_from(client, committee, (it, dates.end)).await? => until,
+            _ => None,
+        };
         let mut export = Section {
             host,
             append,
@@ -396,6 +403,7 @@ impl Export {
         let (written, (listed, views)) = tokio::try_join!(from_feed, async { listing.await? })?;
 
         let (mut certificates, mut unproven, proposals) = (written.len(), 0, views.len());
+        let mut dropped = HashSet::new();
         let mut first_lacking_ms = listed.first_left_out_ms.unwrap_or(Millis::MAX);
         let mut fetched = stream::iter(listed.ids.into_iter().filter(|id| !written.contains(id)))
             .map(async |id| match client.certificate_with_times(committee, id).await {
@@ -430,7 +438,7 @@ impl Export {
                     export.add(&Entry::Unproven(view.into()))?;
                 }
                 // It has been dropped since it was listed, and the coverage says so.
-                Err(Failure::Refused(Refusal::PastRetention)) => {}
+                Err(Failure::Refused(Refusal::PastRetention)) => _ = dropped.insert(id),
                 Err(why @ Failure::Refused(Refusal::Interrupted)) => {
                     return Err(why).context(format!(
                         "decision {id} has lost its signatures; --allow-gaps lists it without them"
@@ -445,6 +453,19 @@ impl Export {
         export.add_payments((committee, &chain), carried.unwrap_or_default()).await?;
         views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
         let (mut coverage, last_listing) = contents.coverage().await?;
+        // A verifier excuses those by their dates, which fast clocks may have put after the gap.
+        let all = || listed.listings.iter().chain([&last_listing]);
+        let gaps = all().flat_map(|it| &it.gaps).filter(|it| dates::is_certain(it));
+        let excused_ms = gaps.map(|it| it.until_ms).max();
+        let is_lacked =
+            |it: &&ListedDecision| dropped.contains(&it.id) && Some(it.opened_ms) > excused_ms;
+        if let Some(ListedDecision { id, .. }) = all().flat_map(|it| &it.decisions).find(is_lacked)
+        {
+            let why = format!(
+                "nothing is written, because decision {id} was dropped meanwhile; export again"
+            );
+            return Err(Failure::from(Unknown::Busy)).context(why);
+        }
         for listing in listed.listings.into_iter().chain([last_listing]) {
             coverage.complete_until_ms = coverage.complete_until_ms.min(listing.now_ms);
             export.introduce(&listing.receipt).await?;

@@ -205,7 +205,7 @@ impl Failure {
     pub fn with_copy_in_flight(self, request: &Request) -> Self {
         match self {
             Self::Refused(refusal) if refusal.can_clear(request) => {
-                Unknown::Unsettled { reason: refusal.to_string() }.into()
+                Unknown::after_refusal(refusal).into()
             }
             // Links are taken one at a time, and proving may be closed between two.
             Self::Refused(Refusal::Invalid { .. }) if matches!(request, Request::Prove(_)) => {
@@ -243,7 +243,7 @@ pub enum Unknown {
     TimedOut,
     #[error("the connection failed: {reason}")]
     Disconnected { reason: String },
-    #[error("a request that has no answer may yet take effect; the latest was refused: {reason}")]
+    #[error("the request may yet take effect: {reason}")]
     Unsettled { reason: String },
     /// This copy had no effect and never will, so it puts no later refusal in doubt.
     #[error("the node is overloaded and did not take the request; retry")]
@@ -257,6 +257,13 @@ pub enum Unknown {
 }
 
 impl Unknown {
+    /// One copy of a request is refused for this reason, while another has no answer.
+    pub fn after_refusal(why: impl std::fmt::Display) -> Self {
+        Self::Unsettled {
+            reason: format!("one copy has no answer, and the latest was refused: {why}"),
+        }
+    }
+
     /// What a node answers to a request that it has no room for.
     pub const SHED: Self = Self::NotAdmitted { try_another_node: false };
 
@@ -269,4 +276,13 @@ impl Unknown {
     pub fn mending(node: NodeId) -> Self {
         Self::Disconnected { reason: format!("node {node} is repairing its disk") }
     }
+}
+
+#[test]
+fn only_a_request_that_was_refused_is_told_so() {
+    let deferred = Unknown::Unsettled { reason: "it is kept until the deadline".into() };
+    assert!(!deferred.to_string().contains("refused"));
+    assert!(
+        Unknown::after_refusal(Refusal::NoSuchItem).to_string().contains("the latest was refused")
+    );
 }

@@ -20,7 +20,10 @@ The executor also starts nothing of a shard whose feed has told of a loss. And a
 
 **Cost.** One more request and round trip for each page that is paid from, and each second of a backlog. In a backlog its answer is a page without proofs. What a payer has in hand now waits while its shard cannot answer, where the witnesses' attestation had let it go on.
 
+**A second resume.** By reading, `--allow-gaps` could still pass a second resume in one run. The executor knows a new loss by going back, but a page went on from the earlier place at once. If the resumed fleet had come as far again, with nothing for that reader on the way, the page ended where the reader had been. Now a page that takes its reader back within a generation ends at that earlier place, as one from the archive already did. That costs one more round trip after such a loss, and needs a leader of this release. `a_reader_sees_that_it_goes_back_although_resumed_machines_have_come_as_far_again` in [`lineage.rs`](../../../crates/shard/tests/rules/lineage.rs) shows it. It was not run on resumed machines.
+
 **What is left.** Payments can start for a second or two after the resume, as after a freeze, or up to 11 s on a slow link. A freeze that was lost with no outcome that the payer had read leaves no trace in its bookmark.
+Some window must stay, since a resume can come between any answer and the payment. To shorten the slow link's, one signature would have to cover both the committee and the bookmark, which was not built. `nor_does_one_on_a_slow_link_two_seconds_later` is expected to fail.
 
 **Tests.** `a_payer_pays_nothing_that_a_resumed_fleet_has_lost` in [`payer.rs`](../../../crates/sim/tests/clearance/payer.rs) now lets the payer's clock run through the ten seconds of the resume. [`resumes.rs`](../../../crates/quorate/tests/users/executor/restores/resumes.rs) has the executor, with a reader and without. The planted bug is `payer-believes-its-generation`.
 The testers' three scripts, under QEMU, exit with 0. The executor that was working through a backlog exited one second after the resume.

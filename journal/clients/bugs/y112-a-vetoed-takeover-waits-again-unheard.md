@@ -18,6 +18,8 @@ The third case alone was the first idea. It misses a veto that was too light to 
 
 **Cost.** One more read in a recovery within a generation, or two after a loss. No node changes.
 
-**What is left.** A watch that was away until the shard had dropped the events at its cursor, and that has forgotten the item, only repeats the alarm.
+**A watch that was away for long.** The first two cases need the events at the cursor, and the third needs the item. A watch with neither only repeated the alarm. But a watch remembers all that is open. So a proposal with an alarm that it does not remember, and that was too late to submit before its place, has ended and is open again. That now tells of a loss, and so does a proposal with fewer vetoes than the watch has told. Neither needs a read.
 
-**Test.** `a_watch_tells_of_a_gap_if_a_resumed_fleet_has_lost_a_veto` in [`missed.rs`](../../../crates/quorate/tests/users/alarms/missed.rs) edits a position into each of the three cases, and into an honest expiry. It fails with the planted bug `watch-believes-the-outcomes`. The tester's script, under QEMU, exits with 0, and the gap came 52 s before the takeover.
+**What is left.** A veto that was cast and lost while the watch was away leaves the watch and the shard as if it had never been cast. If the shard's time was set back while a watch was away, the new rule can tell of a loss that there was not.
+
+**Test.** `a_watch_tells_of_a_gap_if_a_resumed_fleet_has_lost_a_veto` in [`missed.rs`](../../../crates/quorate/tests/users/alarms/missed.rs) edits a position into each of the three cases, and into an honest expiry. It fails with the planted bug `watch-believes-the-outcomes`. The next test there has the forgotten proposal. The tester's script, under QEMU, exits with 0, and the gap came 52 s before the takeover.

@@ -1,6 +1,6 @@
 # Y209: a balancer hides a committee from the feed with a narrower token
 
-> Open. A signed page does not say whose token it was cut down for. It is a way round the fix of Z53.
+> A signed page did not say whose token it was cut down for, which was a way round the fix of Z53. Now it does, and a reader takes only its own.
 
 **Found by** the model that fixed [Z53](z53-a-hidden-approval-and-an-old-payer.md), on paper, and then shown on real processes.
 
@@ -10,6 +10,17 @@ It takes a reader of more than one committee, and the swap must begin with that 
 
 **Cause.** A node cuts a page down to the credential's scope, and signs that truly. A client does not know its own scope, so it cannot tell such a page from one for a narrow token of its own.
 
-**Cure.** None has been built. For a page that is cut down, the node could sign a hash of the nonce and the token, which a client that has a token would compare. The core would then need the token from each host, also after a change of `token_file`, and the server would have to pass it to the node's core. A client whose gateway adds the token could not check it.
+**Fix.** If a scope cuts the selection down, the node also signs a hash of the nonce and the token, as `cut_for`. The client core then asks its host which token it shows, and treats a page that is cut for another as no answer. A page that is not cut has all that was asked for, whoever's token fetched it.
 
-**Test.** `a_balancer_hides_no_committee_from_the_feed_with_a_narrower_token` in [`balancers.rs`](../../../crates/quorate/tests/users/balancers.rs). It is expected to fail.
+| Option | Verdict |
+|---|---|
+| Sign the scope itself | A client does not know its own, and would have to ask through the same balancer |
+| Mix the token into every page's nonce | A client whose gateway adds the token could then read nothing |
+| Accept any token that the client has ever shown | Built first. A model that attacked the design noted that an old, narrower token would count for good |
+| **Accept the latest token, and those of the streams that are still open** | Chosen. Rust's streams keep the token that they began with |
+
+**Cost.** One hash on each side for a page that is cut, by calculation. Nothing passes between nodes, so the fleet's size and its regions do not matter. A gateway that replaces its clients' tokens with narrow ones now needs clients that send none.
+
+**What is left.** A client with no token takes whatever scope its gateway gives it. A watch and an inbox are not signed at all.
+
+**Tests.** `a_balancer_hides_no_committee_from_the_feed_with_a_narrower_token` in [`balancers.rs`](../../../crates/quorate/tests/users/balancers.rs) was expected to fail, and now passes. It also reads with the narrow token, and with none. Python and TypeScript each have the case, and `vectors/pages.json` has three.

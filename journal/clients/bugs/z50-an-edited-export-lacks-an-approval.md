@@ -27,7 +27,7 @@ The signed bytes and the frames are as before, so a leader of 0.10.0 answers bot
 
 **Cost.** Each page of a list takes two reads in a row where it took one, which is one more round among the replicas, and one more trip to the leader if it enters elsewhere. While lists are read, an idle shard logs up to one tick a second. A gate whose clock is slow says `never` later by as much. These are calculated, not measured.
 
-**What remains.** If most clocks are fast, the log's time is itself ahead. A list of that moment covers dates that are given out again once the time is set back. The honest export is bounded by the exporter's clock, but an edited one is not. A node cannot know this when it signs, and no cure was tried. Lists that nodes of 0.10.0 have signed keep their times. The entry node of a listing must be of this release.
+**What remains.** If most clocks are fast, the log's time is itself ahead. A list of that moment covers dates that are given out again once the time is set back. The honest export is bounded by the exporter's clock, but an edited one is not. No cure can stop a forger who has a token. In one execution, all clocks are an hour fast, he takes a list, the clocks are corrected, and a payment is approved. In the other, the shard was off for that hour, and nothing is approved. Every clock, the uptime and so his file are the same in both, and the second file is true. To sign the exporter's own clock into a list would stop only a forger who did not make the export. As the list's `until_ms` it would leave the decisions with fast dates unlisted, and a new field would make 0.10.0 refuse every new export. `a_list_from_a_spell_in_which_most_clocks_were_fast_covers_no_later_decision` is expected to fail. Lists that nodes of 0.10.0 have signed keep their times. The entry node of a listing must be of this release.
 
 **Tests.** `a_signed_list_covers_no_time_at_which_a_decision_can_still_open` and `a_list_of_an_idle_shard_is_of_the_present` in [`answers.rs`](../../../crates/sim/tests/scripts/answers.rs), and `one_fast_clock_beside_a_dead_node_only_delays_a_payment` in [`story.rs`](../../../crates/gate/tests/thief/story.rs). The planted bugs are `list-is-dated-by-the-clocks` and `gate-gives-up-by-one-clock`.
 

@@ -1,6 +1,6 @@
 # Z53: a balancer hides an approval, and a payer of 0.9.0 pays a key that left
 
-> The feed's pages were not signed. Now a node signs each for its reader's query and nonce. Open: a committee that is stamped at level 7 misleads the payers of 0.9.0.
+> The feed's pages were not signed. Now a node signs each for its reader's query and nonce. A committee that was stamped at level 7 misled the payers of 0.9.0, so such a founding now waits for `finish-upgrade`.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
 
@@ -24,7 +24,7 @@
 
 While writing it we found that a reader chose its shards by an unsigned count, so a balancer could hide a whole shard. Each page now signs that count. Of an outcome, the page signs only whether it is an approval, so that a reader can verify a page with an outcome that is new to it.
 
-A model that did not write the design attacked it on paper. A balancer can still strip a proof or forge a refusal, which is told as a gap. It cannot pass a committee off as a stranger's, since that takes a node's receipt. With another tenant's token it can still narrow a new reader's feed, which is [Y209](y209-a-narrower-token-hides-a-committee.md).
+A model that did not write the design attacked it on paper. A balancer could still strip a proof or forge a refusal, which is [K13](k13-a-balancer-passes-an-approval-off-as-gone.md). It cannot pass a committee off as a stranger's, since that takes a node's receipt. With another tenant's token it could still narrow a new reader's feed, which is [Y209](y209-a-narrower-token-hides-a-committee.md).
 
 **Cost.** Nothing is added to a decision's way. A node that is asked for a page signs once, on its core's thread, and hashes about 90 bytes for each outcome on it. On a debug build and a busy machine, a page of 256 outcomes with no proofs took a node 1,350, 1,230 and 1,164 µs of CPU unsigned, and 1,353, 1,402 and 1,303 µs signed. Readers need upgraded nodes: with three nodes of 0.10.0 the executor exited with 6 and said so, and with one of them upgraded it paid all.
 
@@ -32,4 +32,8 @@ A model that did not write the design attacked it on paper. A balancer can still
 
 Four tests of Python and TypeScript had made up a gap or an outcome in a proxy, which is now a forgery. They get the real thing from the node instead.
 
-**The old payer** is still open, and no cure has been tried. Foundings that need a stamp could wait for `finish-upgrade`, which costs a restored fleet its foundings during the upgrade. `release_0_9_pays_no_key_that_left_a_stamped_committee_in_a_freeze` in [`foundings.rs`](../../../crates/quorate/tests/last_release/foundings.rs) is expected to fail. The test before it asserts that payment, and must go with the cure.
+**The old payer (K29).** Below level 8 a leader now refuses every founding that has a stamp, as `on_hold`, and names `finish-upgrade`. That refusal can clear, so promise R holds with a copy in flight. We had [rejected this cure](../../consensus/stamps-at-level-7.md) because foundings should go on during an upgrade. But the other side of that trade was a thief's payment.
+
+It costs a shard that has lost data or been restored its foundings until the order, and costs other shards nothing. A leader of 0.10.0 still takes such a founding, and what it founded keeps its stamp. So upgraded leaders still let no key leave those committees in a freeze.
+
+`release_0_9_pays_no_key_that_left_a_stamped_committee_in_a_freeze` in [`foundings.rs`](../../../crates/quorate/tests/last_release/foundings.rs) was expected to fail, and now passes with the real 0.9.0. The test that asserted the payment is gone. The simulator's founders send such a founding again until the upgrade, and every committee must still come to life.

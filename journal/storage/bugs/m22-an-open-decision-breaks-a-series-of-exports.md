@@ -17,4 +17,7 @@ It then states no gap, and claims to be complete only from where the retention e
 
 **With `--until`.** That file lacks what opened later, so at first the next export always failed. It now goes on if the retention's gap ends before that time. The gap is the whole shard's, and ends with the last time to submit by of what was dropped. So past that it cannot know, and fails.
 `a_series_of_exports_with_ends_outlasts_the_retention_of_what_they_hold_and_of_no_more` has both sides.
-`such_a_series_outlasts_the_retention_of_another_committees_decisions` shows a failure though nothing is missing, and is expected to fail. A cure needs the end of the gap for each committee.
+
+**An end that cuts nothing off (K96).** A quiet committee's series failed on other committees' history. Now the exporter looks whether any decision lies after `--until`, and writes no end into the file's first line if none does. The next export then judges by the bookmark alone. The last line still has the period, and 0.10.0 reads the file, as it would not one with a new field. It costs one more read. `such_a_series_outlasts_the_retention_of_another_committees_decisions` was expected to fail, and now passes.
+
+`so_it_does_if_its_end_has_cut_off_a_decision_that_is_kept` is what is left, and is expected to fail. A cure needs the end of the gap for each committee.

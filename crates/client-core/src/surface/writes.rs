@@ -246,7 +246,7 @@ pub(super) async fn submit(
                 && it.in_doubt
                 && why.is_refusal()
             {
-                *why = (&Failure::from(Unknown::Unsettled { reason: why.message.clone() })).into();
+                *why = (&Failure::from(Unknown::after_refusal(&why.message))).into();
             }
             it.record(told);
         }

@@ -7,7 +7,7 @@
 //!
 //! After a restore the chain may lack the epoch that was told. Then none of that committee's counts as told.
 
-use super::memory::{Item, Memory};
+use super::memory::Memory;
 use super::{LeftOut, Missing, Reads, Source, all_items, reports};
 use futures_util::lock::Mutex;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -300,7 +300,7 @@ impl<S: Source> Reader<S> {
         let mut has_parted = self.has_parted(old, &start).await?;
         let mut open = BTreeMap::<_, Vec<_>>::new();
         for item in self.open(&live).await? {
-            has_parted |= self.memory.items.get(&item.id).is_some_and(Item::has_ended);
+            has_parted |= self.has_gone_back(&item, start.time_ms);
             open.entry(item.committee).or_default().push(item);
         }
 
@@ -348,6 +348,19 @@ impl<S: Source> Reader<S> {
             }),
             recovered_at: Some(end),
         })
+    }
+
+    /// Whether the watch has told more of an item than the shard, which lists it as `open`, now has.
+    fn has_gone_back(&self, open: &Sighting, now_ms: Millis) -> bool {
+        match self.memory.items.get(&open.id) {
+            Some(told) => told.has_ended() || told.has_more_vetoes_than(&open.alarms),
+            // The memory has all that was open at its place, so it has told this one's end, and then forgotten it.
+            None => {
+                let Memory { is_whole, since_ms, bookmark, .. } = *self.memory;
+                let has_place = is_whole && bookmark.is_some() && since_ms <= now_ms;
+                has_place && !open.alarms.is_empty() && open.opened_by_ms < since_ms
+            }
+        }
     }
 
     /// Whether the shard is in the generation of the `old` cursor, and yet has not had the events up to it. A fleet that

@@ -109,6 +109,11 @@ impl Item {
         Missing::Item { committee: self.committee, subject: self.subject, id }
     }
 
+    /// `alarms` are those that the proposal has now.
+    pub fn has_more_vetoes_than(&self, alarms: &[Alarm]) -> bool {
+        self.alarms.veto_weight > alarms.iter().map(|it| it.lock.veto_weight).max().unwrap_or(0)
+    }
+
     pub fn has_ended(&self) -> bool {
         self.told.is_some_and(|outcome| outcome != Outcome::Open)
     }

@@ -16,7 +16,7 @@ use quorate_client::completeness::Completeness;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_pins::Pins;
 use quorate_protocol::proof::{Certificate, Chain};
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{Gap, Outcome};
 use quorate_protocol::{Epoch, EpochNumber, Id, Millis, Name};
 use reading::Verifier;
 use serde::Serialize;
@@ -84,6 +84,9 @@ pub struct Findings {
     pub signers: Option<Signers>,
     /// Whether an export lists every restore. One by a release before 0.8.0 must cover all time for that.
     pub states_all_gaps: bool,
+    /// Those that the exports' signed lists give.
+    #[serde(skip)]
+    signed_gaps: Vec<Gap>,
     /// When the first decision under each epoch was opened.
     #[serde(skip)]
     first_opened_ms: BTreeMap<EpochNumber, Millis>,
@@ -178,8 +181,19 @@ impl Findings {
     pub fn ask_about(&mut self, when: When, allow_gaps: AllowedGaps) -> Result<(), Unanswered> {
         let seen_live = |number| self.first_opened_ms.get(&number).copied();
         let exports = || self.exports.iter().flatten();
+        let mut gaps =
+            Vec::from_iter(exports().flat_map(|it| it.gaps.iter().chain(&it.other_gaps)).copied());
+        // An export may state a longer gap than was signed, or one more. Whoever edits it may also state less.
+        for signed in &self.signed_gaps {
+            let covers = |it: &Gap| {
+                it.cause == signed.cause
+                    && it.from_ms <= signed.from_ms
+                    && it.until_ms >= signed.until_ms
+            };
+            gaps.extend((!gaps.iter().any(covers)).then_some(signed));
+        }
         let past = Past {
-            gaps: exports().flat_map(|it| it.gaps.iter().chain(&it.other_gaps)).copied().collect(),
+            gaps,
             datings: exports().filter_map(|it| it.dating.clone()).collect(),
             allow_gaps,
         };

@@ -136,6 +136,8 @@ impl<'a> Verifier<'a> {
                     let found = Section { last, listings, decisions, claimed }.check(&self.trust);
                     findings.completeness.push(found.map_err(unverified).context(committee)?);
                     findings.states_all_gaps |= is_of_all_time && coverage.is_some();
+                    let latest = listings.iter().max_by_key(|it| it.now_ms);
+                    findings.signed_gaps.extend(latest.into_iter().flat_map(|it| &it.gaps));
                     findings.exports.push(coverage);
                     export_began = None;
                 }
@@ -257,6 +259,7 @@ impl<'a> Verifier<'a> {
                 at: None,
                 signers: None,
                 states_all_gaps: false,
+                signed_gaps: Vec::new(),
                 first_opened_ms,
                 chain,
             },

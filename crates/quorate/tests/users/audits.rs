@@ -104,6 +104,14 @@ fn to_accept_one_loss_hides_no_later_one() {
     desk.exits(3, &export(&known), "--allow-gaps=");
     desk.exits(0, &export("--allow-gaps"), "GAP");
     questions.iter().for_each(|it| drop(desk.exits(6, it, "--allow-gaps=")));
+
+    // The last line is not signed.
+    let whole = desk.read("audit");
+    let (rest, end) = whole.trim_end().rsplit_once('\n').unwrap();
+    let mut end: Value = end.parse().unwrap();
+    ["gaps", "other_gaps"].iter().for_each(|it| end["end"]["coverage"][it] = json!([]));
+    desk.write("audit", format!("{rest}\n{end}\n"));
+    desk.exits(6, &questions[1], "--allow-gaps=");
 }
 
 #[test]
@@ -224,23 +232,34 @@ fn a_series_of_exports_with_ends_outlasts_the_retention_of_what_they_hold_and_of
     desk.exits(3, "quorate audit export treasury --after short --out other", "past the retention");
 }
 
+#[test]
+fn such_a_series_outlasts_the_retention_of_another_committees_decisions() {
+    let (code, said) = export_after_anothers_retention("true");
+    assert_eq!(code, 0, "{said}");
+}
+
 /// The retention's gap is that of the whole shard.
 #[test]
 #[should_panic(expected = "open bug M22: ")]
-fn such_a_series_outlasts_the_retention_of_another_committees_decisions() {
+fn so_it_does_if_its_end_has_cut_off_a_decision_that_is_kept() {
+    let (code, said) = export_after_anothers_retention("quorate decision open treasury kept -y");
+    assert!(!said.contains("past the retention"), "open bug M22: nothing is missing, but {said}");
+    assert_eq!(code, 0, "{said}");
+}
+
+/// `later` runs after the time at which the first export ends.
+fn export_after_anothers_retention(later: &str) -> (i32, String) {
     let desk = treasury("--nodes 1 --shards 1");
     desk.json("quorate committee found vault alice.pub --threshold 1");
     let until = desk.ok("sleep 10; date -u +%Y-%m-%dT%H:%M:%SZ").trim().to_owned();
     let other = desk.id("quorate decision open vault other --life 20s --approve");
-    desk.ok("sleep 10");
+    desk.ok(&format!("sleep 10; {later}"));
     desk.json(&format!("quorate audit export treasury --until {until} --out first"));
     desk.json("quorate fleet retention 1s -k net/fleet/operator.key");
     let is_dropped =
         |_| desk.run(&format!("sleep 0.2; quorate decision show vault {other}")).0 == 6;
     assert!((0..1200).any(is_dropped), "the retention dropped nothing");
-    let (code, said) = desk.run("quorate audit export treasury --after first --out next");
-    assert!(!said.contains("past the retention"), "open bug M22: nothing is missing, but {said}");
-    assert_eq!(code, 0, "{said}");
+    desk.run("quorate audit export treasury --after first --out next")
 }
 
 #[test]

@@ -121,9 +121,7 @@ pub(crate) fn qualify(result: Result<Done>, item: &Signable) -> Result<Done> {
         Some(Failure::Refused(why)) if item.requests().iter().any(|it| why.can_clear(it)) => {
             match item.item() {
                 // Whoever believed a refusal would sign it anew, and both could run.
-                Some(_) => {
-                    failure(Unknown::Unsettled { reason: why.to_string() }).context(ELSEWHERE)
-                }
+                Some(_) => failure(Unknown::after_refusal(why)).context(ELSEWHERE),
                 None => error.context(ELSEWHERE),
             }
         }

@@ -125,6 +125,11 @@ impl ShardState {
         }
     }
 
+    /// Whether some of its log was made under a format that counted no uptime.
+    pub(super) fn has_uncounted_past(&self) -> bool {
+        !self.rules().counts_uptime() || self.saved.dates.trusted_until_ms > 0
+    }
+
     /// The table of dates, as of the moment at which the clocks were `now`.
     pub fn dating(&self, now: Clocks) -> Dating {
         let dates = &self.saved.dates;

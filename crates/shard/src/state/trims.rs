@@ -49,7 +49,8 @@ pub(super) struct Dropped {
 pub(super) struct KnownTrims {
     trims: Trims,
     /// The stamp and the latest date of each cohort that an earlier format archived. It noted no index.
-    earlier: Vec<(u64, Millis)>,
+    /// A cohort that has archived nothing looks the same, so this is absent if there was no such format.
+    earlier: Option<Vec<(u64, Millis)>>,
 }
 
 impl Trims {
@@ -106,7 +107,8 @@ impl ShardState {
         let trims = self.saved.trims.clone();
         let first_stamp = trims.kept.first().map_or(u64::MAX, |it| it.stamp);
         let earlier = self.saved.retention.cohorts.iter().take_while(|it| it.stamp < first_stamp);
-        KnownTrims { earlier: earlier.map(|it| (it.stamp, it.horizon.opened_ms)).collect(), trims }
+        let earlier = earlier.map(|it| (it.stamp, it.horizon.opened_ms));
+        KnownTrims { earlier: self.has_uncounted_past().then(|| earlier.collect()), trims }
     }
 }
 
@@ -127,8 +129,8 @@ impl KnownTrims {
         if let Some(Archiving { uptime_ms, date_ms, .. }) = gone.copied().or(self.trims.forgotten) {
             return Ok(Some(Dropped { date_ms, uptime_ms: Some(uptime_ms) }));
         }
-        let gone =
-            self.earlier.iter().filter(|(stamp, _)| cut.is_some_and(|cut| *stamp <= cut.stamp));
+        let Some(earlier) = &self.earlier else { return Ok(None) };
+        let gone = earlier.iter().filter(|(stamp, _)| cut.is_some_and(|cut| *stamp <= cut.stamp));
         let known_ms = recall.horizon(recall.is_whole_in(archive)?).opened_ms;
         let date_ms = gone.map(|(_, date_ms)| *date_ms).fold(known_ms, Millis::max);
         Ok((date_ms > 0).then_some(Dropped { date_ms, uptime_ms: None }))

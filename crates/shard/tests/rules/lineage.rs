@@ -481,3 +481,37 @@ fn after_a_loss_no_bookmark_tells_an_outcome_that_its_reader_has_had_from_one_th
     let last = kept.last().unwrap();
     assert!(first.0.contains(last) && had[0].contains(last) && !had[1].contains(last));
 }
+
+/// An executor's leave to pass gaps ends when a page takes it back.
+#[test]
+fn a_reader_sees_that_it_goes_back_although_resumed_machines_have_come_as_far_again() {
+    let [mut live, mut resumed] = copies();
+    approve(&mut live);
+    resumed.wait(1);
+    let other = approve(&mut resumed);
+    let reached = live.state.bookmark();
+    let back = page(&mut resumed, reached);
+    assert_eq!((back.gap, back.bookmark.number), (Some(Loss), reached.number - 1));
+    let next = page(&mut resumed, back.bookmark);
+    assert_eq!((next.gap, ids(&next.endings)), (None, vec![other]));
+}
+
+#[test]
+fn a_checkpoint_that_has_archived_nothing_leaves_no_gap_when_it_passes_the_retention() {
+    let [mut shard] = copies();
+    let before = shard.state.bookmark();
+    shard.wait(1);
+    approve(&mut shard);
+    let mut draft = shard.draft([].into_iter());
+    draft.ask_for_checkpoint(0);
+    shard.log(draft).unwrap();
+    for _ in 0..4 {
+        shard.command(Command::Age { lived_ms: LIFE_MS, retention_ms: LIFE_MS });
+        shard.wait(LIFE_MS);
+    }
+    assert!(shard.state.forgotten_before() > 0);
+    let history = Request::History { committee: shard.name, after: None, limit: 10 };
+    let Ok(Reply::Items(items)) = shard.run(history) else { panic!() };
+    assert_eq!((items.decisions.len(), items.gaps), (2, Vec::new()));
+    assert_eq!(locate(&mut shard, before).gap, None);
+}

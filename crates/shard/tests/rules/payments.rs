@@ -71,6 +71,15 @@ fn an_openers_own_withdrawal_frees_the_reference_though_it_is_a_stopper() {
 }
 
 #[test]
+#[should_panic(expected = "open bug K12: ")]
+fn a_retry_does_not_open_again_what_its_opener_has_withdrawn() {
+    let mut shard = shard_with(config("abc", 2));
+    let item = open(&mut shard, 'a', "w-17");
+    shard.vote(&item, 'a', Withdraw).unwrap();
+    assert!(retry(&mut shard, 'a', "w-17").0 == item.id, "open bug K12: it can be paid after all");
+}
+
+#[test]
 fn the_log_orders_a_stop_against_the_last_vote() {
     for (is_first, outcome) in [(true, Outcome::Withdrawn), (false, Outcome::Approved)] {
         let mut shard = shard_with(stopped_by("c", config("abc", 1)));

@@ -29,6 +29,8 @@ struct Network {
     stall_after: Cell<Option<u32>>,
     /// The payer's own clock, which only a stall moves.
     stalled_ms: Cell<Millis>,
+    /// What each request adds to that clock.
+    latency_ms: Cell<Millis>,
     /// While this is set, the two last answers are given again.
     repeats: Cell<bool>,
     last_read: Cell<Option<Live>>,
@@ -45,6 +47,7 @@ impl Network {
             is_calm: is_calm.into(),
             stall_after,
             stalled_ms,
+            latency_ms: 0.into(),
             repeats,
             last_read,
             last_attestation,
@@ -61,6 +64,7 @@ impl Network {
             1 if !self.is_calm.get() => std::future::pending().await,
             node => Ok(self.story.borrow_mut().script.insist(node % 3, request)?),
         };
+        self.stalled_ms.update(|it| it + self.latency_ms.get());
         let left = self.stall_after.take();
         self.stall_after.set(left.and_then(|it| it.checked_sub(1)));
         if left == Some(0) {
@@ -358,7 +362,21 @@ fn a_payer_meets_the_loss_of_a_generation_whose_number_is_drawn_again() {
 /// memory from before all three, and so keeps its generation.
 #[test]
 fn a_payer_pays_nothing_that_a_resumed_fleet_has_lost() {
+    let result = step_after_a_resume(0, 10_000);
+    assert!(matches!(result, Err(Error::Gap { cause: GapCause::Loss, .. })), "{result:?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug Y111: ")]
+fn nor_does_one_on_a_slow_link_two_seconds_later() {
+    let paid = step_after_a_resume(400, 2000).ok().flatten();
+    assert!(paid.is_none_or(|it| it.is_empty()), "open bug Y111: it pays a lost approval");
+}
+
+/// The payer has paid the first of three approvals that the resume loses. Its clock then moves on by `later_ms`.
+fn step_after_a_resume(latency_ms: Millis, later_ms: Millis) -> Result<Option<Vec<Id>>, Error> {
     let (network, all) = (Network::new(0, true), [0, 1, 2]);
+    network.latency_ms.set(latency_ms);
     let step = |program: &mut Program| {
         let polled = std::pin::pin!(program.step(0)).poll(&mut Context::from_waker(Waker::noop()));
         let Poll::Ready(result) = polled else { panic!("a calm network answers at once") };
@@ -376,7 +394,6 @@ fn a_payer_pays_nothing_that_a_resumed_fleet_has_lost() {
     world.drop_frames();
     world.sleep(10_000);
     drop(story);
-    network.stalled_ms.update(|it| it + 10_000);
-    let result = step(&mut program);
-    assert!(matches!(result, Err(Error::Gap { cause: GapCause::Loss, .. })), "{result:?}");
+    network.stalled_ms.update(|it| it + later_ms);
+    step(&mut program)
 }

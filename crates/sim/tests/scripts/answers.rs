@@ -34,6 +34,24 @@ fn overlap_ms_of_an_early_list(clock_error_ms: i64) -> Millis {
 }
 
 #[test]
+#[should_panic(expected = "open bug Z50: ")]
+fn a_list_from_a_spell_in_which_most_clocks_were_fast_covers_no_later_decision() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let all = script.replicas(0);
+    script.skew(&all, 3_600_000);
+    script.world.sleep(4000);
+    let early = listing(&mut script, all[0]);
+    script.skew(&all, 0);
+    script.world.sleep(200_000);
+    script.approved(all[0]);
+    let [hidden] = listing(&mut script, all[0]).decisions.try_into().unwrap();
+    assert!(
+        early.now_ms <= hidden.opened_ms,
+        "open bug Z50: the list lacks a decision of its time"
+    );
+}
+
+#[test]
 fn a_signed_list_covers_no_time_at_which_a_decision_can_still_open() {
     assert_eq!(overlap_ms_of_an_early_list(0), 0);
     let ms = overlap_ms_of_an_early_list(3_600_000);

@@ -7,7 +7,7 @@ use crate::new_values::serve_relay;
 use quorate_api::pb::{self, reply::Kind, response::Answer};
 use quorate_client::{Client, ClusterFile, Missing, Options, Position, Progress};
 use quorate_protocol::reply::{Change, Gap, GapCause};
-use quorate_protocol::{Failure, Topic};
+use quorate_protocol::{Failure, Id, Topic};
 use serde_json::Value;
 
 const RESTART: &str = "quorate cluster down --dir net && quorate cluster up --dir net";
@@ -224,4 +224,27 @@ async fn a_watch_tells_of_a_gap_if_a_resumed_fleet_has_lost_a_veto() {
         item["told"] = "vetoed".into();
     };
     assert!(tells_of_a_loss(&veto).await);
+    let light_veto = |cursor: &mut Value, item: &mut Value| {
+        forget(cursor);
+        item["alarms"] = serde_json::json!({"recovery": false, "waiting": true, "veto_weight": 1});
+    };
+    assert!(tells_of_a_loss(&light_veto).await);
+}
+
+/// A watch forgets an item that has ended once it is too late to submit it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn so_it_does_if_it_has_forgotten_the_proposal_and_the_shard_its_cursor() {
+    let desk = vault(ONE_NODE);
+    let id = propose_takeover(&desk, "vault --life 20s");
+    approve(&desk, "vault", &id);
+    let submit_by_ms = id.parse::<Id>().unwrap().submit_by_ms();
+    until("it is too late to submit", || quorate_client::now_ms() > submit_by_ms + 1000);
+    // The shard's time moves on with an entry.
+    desk.id("quorate decision open vault later -k alice.key");
+    let mut position = serde_json::to_value(started(&desk).await.0).unwrap();
+    let [_, start, memory] = &mut position[0].as_array_mut().unwrap()[..] else { panic!() };
+    start["after"]["sequence"] = (start["after"]["sequence"].as_i64().unwrap() - 1000).into();
+    memory["items"].as_object_mut().unwrap().remove(&id).unwrap();
+    let found = recovery(&desk, serde_json::from_value(position).unwrap()).await;
+    assert!(matches!(found.missing[..], [Missing::Period(Gap { cause: GapCause::Loss, .. })]));
 }

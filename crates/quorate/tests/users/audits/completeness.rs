@@ -110,3 +110,26 @@ fn an_export_without_its_list_passes_only_if_the_auditor_allows_that() {
     let found = desk.json(&format!("{verify} --allow-unlisted"));
     assert_eq!(found["committees"][0]["completeness_verified"], false);
 }
+
+/// The relay stands in for a retention that drops, amid the export, a decision whose date was ahead of its gap.
+#[test]
+fn no_export_is_written_that_lacks_a_listed_decision_with_no_signed_gap_for_it() {
+    use quorate_api::Wire;
+    use quorate_api::pb::{self, reply::Kind, response::Answer};
+    let drop_all = |response: &mut pb::Response| {
+        let Some(Answer::Reply(reply)) = &mut response.answer else { return };
+        match &mut reply.kind {
+            Some(Kind::Outcomes(page)) => page.endings.clear(),
+            Some(Kind::Certificate(_) | Kind::Decision(_)) => {
+                let refusal = quorate_protocol::Refusal::PastRetention;
+                response.answer = Some(Answer::Refused(refusal.to_wire()))
+            }
+            _ => {}
+        }
+    };
+    let (desk, _) = two_approvals();
+    let _relay = crate::new_values::serve_relay(&desk, "relayed.toml", |_| true, drop_all);
+    let export = "quorate audit export treasury --out cut.jsonl -c relayed.toml";
+    desk.exits(UNKNOWN, export, "was dropped meanwhile");
+    assert!(!desk.path("cut.jsonl").exists());
+}

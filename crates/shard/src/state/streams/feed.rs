@@ -125,8 +125,12 @@ impl ShardState {
         {
             (number, gap) = (last, Some(GapCause::Loss));
         }
+        // Within a generation only this place shows that the loss is a new one, so the page does not move on from it.
+        let goes_back = gap == Some(GapCause::Loss)
+            && query.after.is_some_and(|it| it.trail.tag == head.trail.tag && number < it.number);
         let source = match (inherited, self.ended.rows_after(number)) {
             (Some(inherited), _) => Source::Inherited(inherited),
+            (None, _) if goes_back => Source::Memory(Vec::new()),
             (None, Some(rows)) => {
                 let chosen = choose(rows.take(MOST_SCANNED), PAGE_ENDINGS, &mut number, wanted);
                 let mut chosen = chosen.expect("it was encoded or checked here");
