@@ -62,6 +62,14 @@ def test_a_client_and_its_proofs_outlive_every_founding_node(
     cli("fleet", "trust", "--yes")
     with pytest.raises(Invalid, match="has left the fleet"):
         verify_in_both(cli, cluster, *before)
+    with Client(cluster, timeout=30) as told:
+        history = told.transport.get("/roster", quorate.RosterHistory)
+        for trust in (told.trust, Cluster.load(old_file).trust.extended(history)):
+            verified = quorate.verify_chain(before[0], trust, genesis="any")
+            with pytest.raises(Invalid, match="has left the fleet"):
+                quorate.verify_certificate(before[1], verified, trust)
+        with pytest.raises(Invalid, match="has left the fleet"):
+            told.committee(committee.name).verify(before[1])
 
     trust = Cluster.load(old_file).trust
     cli("audit", "export", committee.name, "--out", "audit.jsonl")

@@ -61,7 +61,7 @@ class Client:
 
     @property
     def trust(self) -> Trust:
-        """That of `cluster.toml`, and the nodes that the fleet is since known to have admitted."""
+        """That of `cluster.toml`, and the nodes that are since known to have joined or left."""
         return self.core.run("trust", Trust)
 
     @cached_property

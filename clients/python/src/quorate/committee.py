@@ -175,7 +175,10 @@ class Committee:
         return replace(it.proof, roster=it.roster or UNSET)
 
     def verify(self, certificate: Certificate) -> None:
-        """Raises `Invalid` unless it is a sound certificate of this committee."""
+        """Raises `Invalid` unless it is a sound certificate of this committee.
+
+        That includes an approval whose receipt is by a node that is known to have left.
+        """
         self._run("verify", str, certificate=certificate._bare())
 
     def propose(self, next: Epoch, proposer: Signer, *, life: timedelta | None = None) -> Rotation:

@@ -31,12 +31,13 @@ class Trust(Struct, frozen=True):
     """Those of `nodes` that have left the fleet. No payment should rest on their receipts."""
 
     def extended(self, history: RosterHistory) -> Trust:
-        """This trust, and every key that `history` shows to have been in the roster.
+        """This trust, and every key that `history` shows to have joined the roster or left it.
 
         A retired fleet quorum can still sign, and a signed order may never have run. So an order
         adds nothing, and is no error, unless a node that is trusted without it gave a receipt.
         """
-        return replace(self, nodes=call("extend_trust", Trust, trust=self, roster=history).nodes)
+        more = call("extend_trust", Trust, trust=self, roster=history)
+        return replace(self, nodes=more.nodes, departed=self.departed | more.departed)
 
 
 @dataclass(frozen=True)

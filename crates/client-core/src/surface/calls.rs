@@ -5,7 +5,7 @@ use crate::completeness::Section;
 use crate::error::{invalid, require};
 use crate::leavers::Leavers;
 use crate::plan::{self, Plan};
-use crate::trust::check_giver;
+use crate::trust::{check_giver, departed_in};
 use crate::watch::{Outage, Outages, Sign};
 use crate::{Changes, Error, VerifiedCertificate};
 use quorate_crypto::{
@@ -148,7 +148,10 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             let is_valid = VERIFIER.verify(&[Claim { key: &key, message, signature: &signature }])[0];
             is_valid.then_some(true).ok_or(ProofError::BadSignature(key))?
         },
-        "extend_trust"(trust: Trust, roster: RosterHistory) => trust.extended(&roster)?,
+        "extend_trust"(trust: Trust, roster: RosterHistory) => saved::HostsTrust {
+            trust: trust.extended(&roster)?,
+            departed: departed_in(&roster).collect(),
+        },
         // Gives the hashes of `trusted`, unless the chain starts at its genesis, and of each link.
         "verify_chain"(
             chain: Chain,

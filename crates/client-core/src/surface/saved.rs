@@ -82,6 +82,14 @@ pub(super) fn clearance(
     }
 }
 
+/// A `trust` as a host keeps it, with the keys for [`check_presence`].
+#[derive(Serialize)]
+pub(super) struct HostsTrust {
+    #[serde(flatten)]
+    pub trust: Trust,
+    pub departed: Vec<PublicKey>,
+}
+
 /// A retired quorum and the key on a discarded disk could make an approval between them.
 pub(super) fn check_presence(of: &Certificate, departed: &[PublicKey]) -> Result<(), Error> {
     let giver = of.receipt.key;

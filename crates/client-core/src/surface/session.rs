@@ -4,6 +4,7 @@ use super::feeds::{Feed, FeedArguments};
 use super::inboxes::Inbox;
 use super::items::{Item, Sought, Timing};
 use super::positions::Saved;
+use super::saved::{HostsTrust, check_presence};
 use super::task::{Host, Task};
 use super::vetoes::Vetoes;
 use super::watches::{self, Watching};
@@ -71,7 +72,11 @@ impl Session {
         };
         operations! { name.as_str(), &json;
             // These read nothing. Release each handle once its owner is gone.
-            "trust"() => self.roster.learned().trust,
+            "trust"() => {
+                let known = self.roster.learned();
+                let departed = known.departed.iter().copied().collect();
+                HostsTrust { trust: (*known.trust).clone(), departed }
+            },
             "trusting"(epoch: Arc<Epoch>) => hold(Committee::trusting(epoch)),
             "add_policy"(text: String) => lock(&self.policies).add(Policy::parse(&text).map_err(invalid)?),
             "is_good"(permit: Permit) => permit.is_good(),
@@ -117,8 +122,11 @@ impl Session {
                 let clearance = of.clearance(&proof, false);
                 json!({"proof": proof.marked(clearance), "roster": roster})
             },
-            "verify"(committee: Handle, certificate: Certificate) =>
-                reader.verify(vec![(pin(committee)?, certificate)]).await?[0].outcome,
+            "verify"(committee: Handle, certificate: Certificate) => {
+                let verified = reader.verify(vec![(pin(committee)?, certificate)]).await?.remove(0);
+                check_presence(&verified, &Vec::from_iter(reader.learned().departed.iter().copied()))?;
+                verified.outcome
+            },
             "check_next"(committee: Handle, next: Epoch) =>
                 reader.check_next(&pin(committee)?, &next).await.map(|()| true)?,
             "check_added_keys"(committee: Handle, next: Epoch) =>

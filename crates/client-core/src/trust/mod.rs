@@ -26,3 +26,4 @@ pub(crate) fn check_giver(trust: &Trust, Receipt { key, .. }: &Receipt) -> Resul
     };
     Err(Error::Untrusted(why))
 }
+pub(crate) use roster::departed_in;

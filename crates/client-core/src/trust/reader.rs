@@ -238,6 +238,8 @@ impl<S: Service> Reader<S> {
     }
 
     /// Verifies certificates that came some other way. Together they cost less.
+    ///
+    /// As in an audit, a node that has left may have given a receipt. To pay, also [check that](Self::check_present).
     pub async fn verify(
         &self,
         all: Vec<(Committee, Certificate)>,

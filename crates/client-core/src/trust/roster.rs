@@ -35,8 +35,7 @@ impl Fleet {
         let mut departed = BTreeSet::from_iter(self.retired.iter().copied());
         let Some(history) = history else { return departed };
         let present = BTreeMap::from_iter(history.nodes().iter().map(|it| (it.id, it.key)));
-        let present_keys = BTreeSet::from_iter(present.values());
-        departed.extend(history.entries().map(|it| it.key).filter(|it| !present_keys.contains(it)));
+        departed.extend(departed_in(history));
         // A restored node's key is in no roster. It stands in for one that the file has retired.
         let is_old = |key| self.retired.contains(key) || distrusted.contains(key);
         let has_left = |(id, own): &&(NodeId, PublicKey)| match present.get(id) {
@@ -46,6 +45,12 @@ impl Fleet {
         departed.extend(self.nodes.iter().filter(has_left).map(|it| it.1));
         departed
     }
+}
+
+/// The keys that were once in the roster, and are not at the end of `history`.
+pub(crate) fn departed_in(history: &RosterHistory) -> impl Iterator<Item = PublicKey> {
+    let present = BTreeSet::from_iter(history.nodes().iter().map(|it| it.key));
+    history.entries().map(|it| it.key).filter(move |it| !present.contains(it))
 }
 
 /// What a client knows of the roster. It only grows.
@@ -63,7 +68,7 @@ pub struct Learned {
     unlisted: Arc<BTreeSet<PublicKey>>,
     pub(super) fleet: Arc<Fleet>,
     /// Keys on whose word nobody acts. Their old receipts count only in an audit.
-    departed: Arc<BTreeSet<PublicKey>>,
+    pub(crate) departed: Arc<BTreeSet<PublicKey>>,
     /// The version of the roster that the last attestation named.
     mentioned: u64,
     /// The last such version for which the nodes were asked, so that they are not asked at each payment.
