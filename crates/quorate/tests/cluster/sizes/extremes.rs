@@ -108,6 +108,8 @@ async fn valid_requests(client: &Client) -> Vec<Request> {
         wait_ms: 0,
         may_lag: false,
         nonce: None,
+        missed: None,
+        cut_for: None,
     };
     let since_founding = Some(Cursor::unhashed(live.generation, 0));
     vec![
