@@ -142,7 +142,9 @@ fn signed_pages() {
         let tokens = [Hash::of(TOKEN.as_bytes())];
         let verdict = challenge.check_page(&asked, &fresh, &tokens, &known, &Default::default());
         assert_eq!(verdict.is_ok(), valid, "{what}");
-        let message = valid.then(|| hex::encode(context(NONCE, &asked).message(&published)));
+        let cut_for = published.signature.as_ref().and_then(|it| it.cut_for);
+        let context = PageContext { cut_for, ..context(NONCE, &asked) };
+        let message = valid.then(|| hex::encode(context.message(&published)));
         json!({"what": what, "valid": valid, "message": message, "page": published})
     };
     let vectors = json!({
