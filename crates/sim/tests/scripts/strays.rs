@@ -97,9 +97,8 @@ fn so_is_one_on_a_node_that_a_power_cut_did_not_wait_for() {
     script.welcome_stray(excused, old[0]);
 }
 
-/// Each takes the other's polls for a sign that the shard still needs it. Seed 2000102166 found this.
+/// Each polls the other, which is no sign that the shard still needs it. Seed 2000102166 found this.
 #[test]
-#[should_panic(expected = "open bug V32: ")]
 fn two_learners_of_a_lost_move_are_dropped() {
     let mut script = fleet_of(Scenario { has_one_zone: true, ..Scenario::calm(9, 5, 1) });
     let old = script.replicas(0);
@@ -132,16 +131,6 @@ fn two_learners_of_a_lost_move_are_dropped() {
     script.world.sleep(120_000);
     script.rotate(old[0]);
     assert_eq!(script.replicas(0), old);
-    let keepers = |script: &Script| {
-        learners.iter().filter(|id| script.world.replica(**id, 0).is_some()).count()
-    };
-    let kept = keepers(&script);
-
-    // This is the way round that the known issues give.
-    script.cut_power(&learners[..1]);
-    script.world.sleep(60_000);
-    script.start(&learners[..1]);
-    script.world.sleep(60_000);
-    assert_eq!(keepers(&script), 0);
-    assert!(kept == 0, "open bug V32: {kept} nodes kept a copy of the shard");
+    let kept = learners.iter().filter(|id| script.world.replica(**id, 0).is_some()).count();
+    assert!(kept == 0, "{kept} nodes kept a copy of the shard");
 }
