@@ -14,9 +14,13 @@ use std::sync::Arc;
 const ALL: [NodeId; 3] = [0, 1, 2];
 
 fn archiving() -> Script {
+    archiving_with(1)
+}
+
+fn archiving_with(seed: u64) -> Script {
     let mut scenario = Scenario::calm(3, 3, 1);
     (scenario.tuning.checkpoint_ms, scenario.tuning.consensus.tail_bytes) = (1000, 0);
-    Script::new(scenario)
+    Script::seeded(scenario, seed)
 }
 
 /// Decisions that are approved, and then archived.
@@ -363,29 +367,37 @@ fn count_certificates(script: &mut Script, node: NodeId, item: &Item) -> usize {
 
 #[test]
 fn a_leader_whose_drive_fails_reads_hands_over() {
-    let mut script = archiving();
-    let [item] = archived(&mut script);
-    let leader = script.replicas(0)[0];
-    script.world.machine(leader).disk.fail_reads(".archive", 1.0);
-    let given = count_certificates(&mut script, leader, &item);
-    assert!(given >= 20, "only {given} of 30 were given");
+    for seed in 1..=100 {
+        let mut script = archiving_with(seed);
+        let [item] = archived(&mut script);
+        let leader = script.replicas(0)[0];
+        script.world.machine(leader).disk.fail_reads(".archive", 1.0);
+        let given = count_certificates(&mut script, leader, &item);
+        assert!(given >= 20, "seed {seed}: only {given} of 30 were given");
+    }
 }
 
+/// A new disk is a slow one, which is another reason to hand over. So only the first run leaves it slow.
 #[test]
 fn so_does_one_whose_repair_waits_for_a_replica_that_is_away() {
-    let mut script = archiving();
-    let [lost, kept] = archived(&mut script);
-    ALL.into_iter().for_each(|node| spoil_approval(&mut script, node, &lost));
-    let [leader, away, _] = script.replicas(0)[..] else { panic!() };
-    script.replace_disk(leader);
-    scrub(&mut script);
-    assert_eq!(script.world.metrics(leader).unwrap().leading, 1);
-    script.world.kill(away);
-    let disk = script.world.machine(leader).disk.clone();
-    let copied = disk.files().into_iter().filter(|(path, _)| path.starts_with("log/1"));
-    copied.for_each(|(path, _)| disk.open(&path).unwrap().truncate(0).unwrap());
-    let given = count_certificates(&mut script, leader, &kept);
-    assert!(given >= 20, "only {given} of 30 were given");
+    for (seed, stays_slow) in [(1, true)].into_iter().chain((1..=100).map(|seed| (seed, false))) {
+        let mut script = archiving_with(seed);
+        let [lost, kept] = archived(&mut script);
+        ALL.into_iter().for_each(|node| spoil_approval(&mut script, node, &lost));
+        let [leader, away, _] = script.replicas(0)[..] else { panic!() };
+        script.replace_disk(leader);
+        if !stays_slow {
+            script.world.machine(leader).slow_disk_ms = 0;
+        }
+        scrub(&mut script);
+        assert_eq!(script.world.metrics(leader).unwrap().leading, 1, "seed {seed}");
+        script.world.kill(away);
+        let disk = script.world.machine(leader).disk.clone();
+        let copied = disk.files().into_iter().filter(|(path, _)| path.starts_with("log/1"));
+        copied.for_each(|(path, _)| disk.open(&path).unwrap().truncate(0).unwrap());
+        let given = count_certificates(&mut script, leader, &kept);
+        assert!(given >= 20, "seed {seed}: only {given} of 30 were given");
+    }
 }
 
 #[test]
