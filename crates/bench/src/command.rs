@@ -194,7 +194,12 @@ fn merge(paths: &[PathBuf]) -> Result<Raw> {
     });
     let whole = parts.reduce(|whole, part| whole?.merge(part?)).context("no report is given")??;
     if whole.covers.len() < whole.setting.parts as usize {
-        eprintln!("these are only {} of {} parts", whole.covers.len(), whole.setting.parts);
+        _ = writeln!(
+            io::stderr(),
+            "these are only {} of {} parts",
+            whole.covers.len(),
+            whole.setting.parts
+        );
     }
     Ok(whole)
 }
@@ -343,13 +348,15 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
 fn explain_silence(target: &Target) {
     const MAX_LINES: usize = 20;
     match target.fleet(Duration::from_secs(5)) {
-        Err(why) => eprintln!("the fleet does not answer: {why:#}"),
+        Err(why) => _ = writeln!(io::stderr(), "the fleet does not answer: {why:#}"),
         Ok(fleet) => {
-            eprintln!("nodes down: {:?}", fleet.down);
+            _ = writeln!(io::stderr(), "nodes down: {:?}", fleet.down);
             let all = fleet.reports.iter().flat_map(|it| it.replicas.iter().map(|r| (it.node, r)));
             let stuck = all
                 .filter(|(_, it)| !it.sure || it.leads != it.serving || !it.waiting_for.is_empty());
-            stuck.take(MAX_LINES).for_each(|(node, replica)| eprintln!("node {node}: {replica:?}"));
+            stuck
+                .take(MAX_LINES)
+                .for_each(|(node, replica)| _ = writeln!(io::stderr(), "node {node}: {replica:?}"));
         }
     }
 }

@@ -15,6 +15,7 @@ use quorate_check::record::Header;
 use quorate_check::{Verdict, judge};
 use quorate_protocol::ShardId;
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread::{self, ScopedJoinHandle};
@@ -193,7 +194,7 @@ impl Session<'_> {
 
 fn tell_terminal(progress: String) {
     if std::io::stderr().is_terminal() {
-        eprintln!("{progress}");
+        _ = writeln!(std::io::stderr(), "{progress}");
     }
 }
 

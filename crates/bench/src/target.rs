@@ -5,6 +5,7 @@ use quorate_client::{Client, ClusterFile, Options};
 use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_protocol::NodeId;
 use quorate_protocol::reply::{FleetView, NetworkView};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{env, fs, time::Duration};
 use tempfile::TempDir;
@@ -101,7 +102,7 @@ pub fn describe_crash(cluster: &LocalCluster, node: NodeId) -> Result<String> {
 impl Drop for Target {
     fn drop(&mut self) {
         if let Some(Err(why)) = self.local.as_ref().map(|local| self.close(local)) {
-            eprintln!("cannot clean up: {why:#}");
+            _ = writeln!(std::io::stderr(), "cannot clean up: {why:#}");
         }
     }
 }

@@ -197,7 +197,7 @@ struct Up {
 impl At {
     fn open(&self) -> Result<LocalCluster> {
         let mut cluster = LocalCluster::open(&std::env::current_exe()?, &self.dir)?;
-        cluster.on_delay = |why| eprintln!("Waiting: {why}.");
+        cluster.on_delay = |why| _ = writeln!(std::io::stderr(), "Waiting: {why}.");
         Ok(cluster)
     }
 }
@@ -332,14 +332,16 @@ impl Up {
             .context("the cluster is not ready; `quorate cluster down` stops its nodes")?;
         let retention = Retention(health.retention_ms);
         if self.retention.is_some_and(|asked| asked != retention) {
-            eprintln!(
+            _ = writeln!(
+                std::io::stderr(),
                 "The cluster keeps its retention ({retention}); `quorate fleet retention` changes it."
             );
         }
         let (removed, ids): (Vec<NodeId>, Vec<NodeId>) =
             ids.iter().partition(|id| health.is_removed(**id));
         for id in removed {
-            eprintln!(
+            _ = writeln!(
+                std::io::stderr(),
                 "Node {id} was removed from the fleet, and serves nothing. Stop it for good."
             );
         }

@@ -10,6 +10,7 @@ use quorate_core::{Stop, give_up};
 use quorate_protocol::ShardId;
 use quorate_store::Disk;
 use rustix::process::geteuid;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,11 +24,19 @@ pub fn give_up(
 ) -> Result<()> {
     let dir = config.data_dir.display();
     match change_disk(config, args, &[shard], |disk, _| Ok(what(disk, shard)?))? {
-        Some(cut) => println!(
-            "gave up shard {shard} {side} record {cut}. The store as it was is set aside in {dir}. \
+        Some(cut) => {
+            _ = writeln!(
+                io::stdout(),
+                "gave up shard {shard} {side} record {cut}. The store as it was is set aside in {dir}. \
              This disk counts as lost until the node is ready"
-        ),
-        None => println!("nothing keeps shard {shard} from starting, so nothing was given up"),
+            )
+        }
+        None => {
+            _ = writeln!(
+                io::stdout(),
+                "nothing keeps shard {shard} from starting, so nothing was given up"
+            )
+        }
     }
     Ok(())
 }
@@ -45,23 +54,31 @@ pub fn accept_empty(config: &Config, args: &Args) -> Result<()> {
     let lacked_orders =
         data_dir::contents(dir)? == Contents::Ledgers && give_up::orders(disk.clone())?;
     if lacked_orders {
-        println!("node {id} now counts without the orders that it has lost. Give them again");
+        _ = writeln!(
+            io::stdout(),
+            "node {id} now counts without the orders that it has lost. Give them again"
+        );
     }
     if !counts {
         own_disk::accept(&mut known, &path, dir)?;
     }
     data_dir::unmark_blank(dir)?;
     if !counts {
-        println!("node {id} now counts without the data that {} has lost", dir.display());
+        _ = writeln!(
+            io::stdout(),
+            "node {id} now counts without the data that {} has lost",
+            dir.display()
+        );
     } else if !lacked_orders {
-        println!("node {id} counts already, so nothing was changed");
+        _ = writeln!(io::stdout(), "node {id} counts already, so nothing was changed");
     }
     Ok(())
 }
 
 pub fn trust_disk(config: &Config, args: &Args) -> Result<()> {
     trust(config, &args.config)?;
-    println!(
+    _ = writeln!(
+        io::stdout(),
         "node {} takes {} for its newest data from its next start. If newer data lies under that mount point or on an unmounted disk, use that instead",
         config.id,
         config.data_dir.display()

@@ -12,6 +12,7 @@ use crate::offline::change_disk;
 use anyhow::{Context, Result, ensure};
 use quorate_core::timeline;
 use quorate_protocol::{Name, ShardId};
+use std::io::{self, Write};
 
 pub fn give_up(config: &Config, args: &Args, named: &[ShardId]) -> Result<()> {
     let charter = read_charter(&config.charter)?;
@@ -37,7 +38,8 @@ pub fn give_up(config: &Config, args: &Args, named: &[ShardId]) -> Result<()> {
         }
         Ok(Some(()))
     })?;
-    println!(
+    _ = writeln!(
+        io::stdout(),
         "gave up this disk's timeline. Whatever it drops is set aside in {}. \
          This disk counts as lost until the node is ready",
         config.data_dir.display()

@@ -6,6 +6,7 @@ use crate::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::{NodeId, ShardId};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::io::Write;
 use std::ops::Range;
 
 pub(super) const GAP: Range<Micros> = SECOND..5 * SECOND;
@@ -52,7 +53,12 @@ impl FaultKind {
         match nodes {
             0 | 1 => {}
             2..=MAX_PROXIED_NODES => all.push(Self::Partition),
-            _ => eprintln!("leaving out partitions, which need {MAX_PROXIED_NODES} nodes or fewer"),
+            _ => {
+                _ = writeln!(
+                    std::io::stderr(),
+                    "leaving out partitions, which need {MAX_PROXIED_NODES} nodes or fewer"
+                )
+            }
         }
         all.extend(
             kinds

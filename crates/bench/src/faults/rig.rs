@@ -4,6 +4,7 @@ use super::clocks::Clocks;
 use super::proxy::Proxies;
 use crate::target::Target;
 use anyhow::{Context, Result};
+use std::io::Write;
 
 pub struct Rig<'a> {
     target: &'a Target,
@@ -51,7 +52,7 @@ impl Drop for Rig<'_> {
         if !self.target.is_scratch() && !self.is_empty() {
             (self.proxies, self.clocks) = (None, None);
             if let Err(why) = self.restart() {
-                eprintln!("cannot restart the nodes as they were: {why:#}");
+                _ = writeln!(std::io::stderr(), "cannot restart the nodes as they were: {why:#}");
             }
         }
     }

@@ -111,7 +111,7 @@ fn vault(text: &str) -> Result<(Name, Hash)> {
 
 fn main() -> ExitCode {
     let Err(error) = run(Args::parse()) else { return ExitCode::SUCCESS };
-    eprintln!("{}", conceal(format!("error: {error:#}")));
+    _ = writeln!(io::stderr(), "{}", conceal(format!("error: {error:#}")));
     if error.is::<PinRefused>() { PIN_REFUSED.into() } else { ExitCode::FAILURE }
 }
 
@@ -199,7 +199,7 @@ fn print(key: AssetKey) -> Result<()> {
 
 fn serve(Settings { cluster, record, socket, .. }: Settings, token: Pkcs11Token) -> Result<()> {
     let (cluster, vaults) = (ClusterFile::load(cluster)?, token.keys().len());
-    token.troubles().iter().for_each(|it| eprintln!("warning: {it}"));
+    token.troubles().iter().for_each(|it| _ = writeln!(io::stderr(), "warning: {it}"));
     let gate = Gate::open(Setup {
         record,
         token: Box::new(token),
@@ -208,6 +208,6 @@ fn serve(Settings { cluster, record, socket, .. }: Settings, token: Pkcs11Token)
         clock: Box::new(quorate_gate::machine_clocks),
     })?;
     let listener = quorate_gate::listen(&socket)?;
-    eprintln!("the gate listens at {}; vaults: {vaults}", socket.display());
+    _ = writeln!(io::stderr(), "the gate listens at {}; vaults: {vaults}", socket.display());
     quorate_gate::serve(gate, &listener)
 }
