@@ -58,6 +58,6 @@ Every open with a reference takes two looks at the index in place of one, also o
 
 A model tester found two stalls of that first start, on real processes. No release has them.
 
-On a disk below its reserve, the old tables were deleted and no new one was written, so reads by reference got `busy`. An index that replaces old tables may now be written there too, since it takes about the room that those freed. `so_they_are_on_a_low_disk_since_they_free_as_much_room` failed before. A node that restarts before it is done forgets this, and waits for room.
+On a disk below its reserve, the old tables were deleted and no new one was written, so reads by reference got `busy`. An index that replaces old tables may now be written there too, since it takes about the room that those freed. `so_they_are_on_a_low_disk_since_they_free_as_much_room` failed before. A node that restarted before it was done forgot this, and waited for room. So any incomplete index may now take up to half of the reserve, which brings `disk_full` for votes that much nearer. `an_index_without_its_tables_is_completed_on_a_low_disk` shows that. With less than half of the reserve free, such a node still waits.
 
 If a block of the archive has no good copy, the index cannot be made. All of that shard's opens and reads by reference then wait for its repair, where 0.8.0 went on with its old tables. That stays, since the block may hold another spelling of any reference. To go back to 0.8.0 does not help, so finish repairs before the upgrade.

@@ -190,7 +190,7 @@ impl Store {
             self.indexes.unload(group, false);
         }
         let (newest, stored) = (self.checkpoint_index(group), self.stored_checkpoint_index(group));
-        let may_flush = leeway.may_write || self.may_take_back_room(group);
+        let may_flush = leeway.may_write || self.may_complete_index(group);
         let (staged, durable) = (self.staged(), self.durable());
         let Upkeep { wish, loaded, is_trusted, .. } = self.indexes.groups.get_mut(&group)?;
         let Some(loaded) = loaded else {
@@ -226,10 +226,13 @@ impl Store {
         self.indexes.loaded(group)?.merges.pop().map(|merge| Task::Merge(merge.into()))
     }
 
-    fn may_take_back_room(&self, group: GroupId) -> bool {
+    /// Nothing can be found until an index is complete, so it may take half of the reserve.
+    fn may_complete_index(&self, group: GroupId) -> bool {
         self.indexes.sound(group).is_some_and(|it| {
-            let fits = |free| bytes_for(it.index.fresh.len() as u64) < free / 2;
-            it.has_freed_room && it.complete_through.is_none() && self.free_bytes().is_ok_and(fits)
+            let left = if it.has_freed_room { 0 } else { self.options.reserve_bytes / 2 };
+            let fits =
+                |free: u64| bytes_for(it.index.fresh.len() as u64) < free.saturating_sub(left) / 2;
+            it.complete_through.is_none() && self.free_bytes().is_ok_and(fits)
         })
     }
 

@@ -154,6 +154,18 @@ fn so_they_are_on_a_low_disk_since_they_free_as_much_room() {
     upgrade_with_old_tables(true);
 }
 
+/// A restart in the middle of that leaves no sign of the room that was freed.
+#[test]
+fn an_index_without_its_tables_is_completed_on_a_low_disk() {
+    let mut node = Node::new(1);
+    node.live(20, recurring).unwrap();
+    node.tables().iter().for_each(|(path, _)| node.disk.remove(path).unwrap());
+    node.disk.sync_dir(&format!("{DIR}.index")).unwrap();
+    let mut node = Node { is_low: true, ..node.restart() };
+    node.settle().unwrap();
+    node.assert_finds(0..20 * PER_RUN, recurring);
+}
+
 fn upgrade_with_old_tables(is_low: bool) {
     const SECOND: u64 = 1 << 50;
     let mut node = Node::new(1);
