@@ -29,3 +29,13 @@ It now has eight seeds, and `a_leader_that_has_checkpoints_to_store…` has no e
 | The successor, until 15 decisions before that | 8 | 716 to 5,575, and four were over 5,000 | 322 to 858 |
 | The successor, until 25 decisions before that | 8 | 678 to 1,354 | 325 to 514 |
 | The leader, which is not wiped | 1 | No answer in 30 s | 69 |
+
+## Each step of the retention
+
+**Cause.** Whenever the retention dropped any history, a replica freed *all* its archived outcomes, so that it would not answer what the others had dropped. With every replica behind, opens with references then waited for the index.
+
+**Fix.** It frees only the outcomes of the checkpoints that have expired. For that it keeps 16 bytes for each checkpoint that is still in memory.
+
+**Test.** In `references_do_not_wait_for_checkpoints_when_the_retention_drops_older_history`, a decision takes 9 s under the planted bug `a-retention-frees-all-archived-outcomes`, and all take under 2 s without it. It was not run on real processes.
+
+Opens still wait if every node has run out of the memory for such outcomes. That is back pressure: the disks take checkpoints more slowly than the shard makes them.

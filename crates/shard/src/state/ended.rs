@@ -52,6 +52,8 @@ pub(super) struct Ended {
     filling: Block,
     /// The last outcome that a checkpoint has taken, or a salvage dropped.
     archived: OutcomeNumber,
+    /// For each checkpoint whose outcomes are still in memory, its stamp and the last of them.
+    stamps: VecDeque<(u64, OutcomeNumber)>,
     by_id: Option<IdIndex<Position>>,
 }
 
@@ -128,9 +130,15 @@ impl Ended {
             .then(|| blocks.flat_map(Block::rows).skip_while(move |(number, _)| *number <= after))
     }
 
-    /// Notes that a checkpoint takes the outcomes up to `last`.
-    pub fn archive(&mut self, last: OutcomeNumber) {
+    /// The last outcome in memory that a checkpoint with a lower stamp has taken.
+    pub fn archived_before(&self, stamp: u64) -> Option<OutcomeNumber> {
+        self.stamps.iter().rfind(|it| it.0 < stamp).map(|it| it.1)
+    }
+
+    /// Notes that a checkpoint with this stamp takes the outcomes up to `last`.
+    pub fn archive(&mut self, last: OutcomeNumber, stamp: u64) {
         self.archived = last.clamp(self.archived, self.last());
+        self.stamps.push_back((stamp, self.archived));
         if self.filling.rows > 0 {
             self.close_block();
         }
@@ -142,6 +150,8 @@ impl Ended {
         while self.full.pop_front_if(|block| block.last() <= last).is_some() {
             self.first_block = self.first_block.wrapping_add(1);
         }
+        let forgotten = self.forgotten();
+        self.stamps.retain(|it| it.1 > forgotten);
         let (first, kept) = (self.first_block, self.full.len() as u32);
         if let Some(index) = &mut self.by_id {
             index.retain(|position| position.block.wrapping_sub(first) <= kept);

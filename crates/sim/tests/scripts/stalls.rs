@@ -307,6 +307,26 @@ fn a_proposal_that_is_over_frees_its_authors_place_before_any_checkpoint() {
 
 /// No heir would do better.
 #[test]
+fn references_do_not_wait_for_checkpoints_when_the_retention_drops_older_history() {
+    let mut scenario =
+        Scenario { sync_ms: 50, retention_ms: Some(100_000), ..Scenario::calm(5, 5, 2) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
+    let mut script = Script::new(scenario);
+    for number in 0..300 {
+        if number == 200 {
+            for id in script.world.ids() {
+                script.world.machine(id).slow_lanes_ms.insert(Lane::Background, 700);
+            }
+        }
+        let began = script.world.now();
+        script.ended(0, &format!("w/{number}"), quorate_protocol::Choice::Approve);
+        let took_ms = script.world.now() - began;
+        assert!(took_ms < 2000, "a decision took {took_ms} ms");
+        script.world.sleep(300);
+    }
+}
+
+#[test]
 fn references_do_not_wait_if_every_replica_has_checkpoints_to_store() {
     let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };
     (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
