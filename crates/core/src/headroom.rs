@@ -53,10 +53,10 @@ impl Headroom {
         !self.is_reached()
     }
 
-    /// Whether little more is free than a node gives back to a full disk, which is twice the headroom.
-    /// Votes must leave that to the entries by which history ages and is trimmed.
-    pub fn is_near(&self) -> bool {
-        self.allowance < 5 * self.kept / 2
+    /// Whether little more is free than a node holds for a full disk: twice the headroom, and its next checkpoints.
+    /// Votes must leave that to the entries and checkpoints by which history ages and is trimmed.
+    pub fn is_near(&self, checkpoint_bytes: u64) -> bool {
+        self.allowance < 5 * self.kept / 2 + checkpoint_bytes
     }
 
     /// What checkpoints may take. The rest is for those entries too, and only one that frees the log cuts into it.

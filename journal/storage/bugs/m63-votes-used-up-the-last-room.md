@@ -41,5 +41,15 @@ The record is the one by which crowded checkpoints have always gone, so no forma
 
 **Cost.** A later trim has fewer places to cut at, so some log can stay until the decisions after it have ended.
 
-**What is still open.** If that frees too little, the shard takes no decisions until it is given room. It goes on reading and rotating. `so_do_those_that_have_no_old_checkpoints_to_drop` is expected to fail.
-A cure would have to archive a part of the ended decisions at a time, which is a new replicated rule.
+## Votes leave a checkpoint its room
+
+Votes and prompt expiries went on down to a fixed 28 MiB, however large the next checkpoint was. So a shard with some hundred thousand open decisions could fill its own disks past the point at which it frees them. We found that by reading, and it needs no other program.
+
+**Fix.** The limit now lies higher by what the node's next checkpoints need.
+
+**Tests.** `so_they_do_for_a_large_checkpoint` fails under the planted bug `votes-take-the-checkpoints-room`. `so_do_those_that_have_no_old_checkpoints_to_drop` was expected to fail, and passes with this change alone, on seven seeds of seven. We had taken its checkpoint for too large.
+
+**Cost.** On a disk that is below its reserve, votes stop sooner by about 200 bytes for each decision in memory.
+
+**What is still open.** If a node holds no spare room, and another program leaves less than a checkpoint, the shard takes no decisions until it is given room. It goes on reading and rotating. `so_do_those_that_are_left_less_than_a_checkpoint` is expected to fail.
+To archive a part of the ended decisions at a time would not help, since the rest would stay in the checkpoint.

@@ -62,7 +62,9 @@ pub(super) fn tell_of_shortage(host: &mut Host, shards: &Shards) {
         host.disk.store.thin_checkpoints(local.group().id(), local.state().forgotten_before());
     }
     let for_checkpoints = sizes.into_iter().map(|(_, shard)| shard).collect();
-    host.disk.shortage = Shortage { for_votes: host.disk.headroom.is_near(), for_checkpoints };
+    let needed = if planted!("votes-take-the-checkpoints-room") { 0 } else { total };
+    host.disk.shortage =
+        Shortage { for_votes: host.disk.headroom.is_near(needed), for_checkpoints };
     // A follower without room hears no leader, and the next leader must know before it logs anything.
     let groups = shards.values().filter_map(|it| it.raft().membership());
     for node in BTreeSet::from_iter(groups.flat_map(|it| it.members())) {

@@ -1,5 +1,6 @@
 //! A disk that fills under a retention frees itself.
 
+use crate::items::Item;
 use crate::refills::with_history;
 use crate::script::Script;
 use quorate_protocol::reply::{GapCause, Outcome};
@@ -158,6 +159,25 @@ fn votes_leave_the_room_in_which_full_disks_free_themselves() {
     script.open(leader, 2000);
 }
 
+/// The disks are only just below their reserve, and every decision gets a vote while the shard takes any.
+#[test]
+fn so_they_do_for_a_large_checkpoint() {
+    let mut scenario = Scenario { retention_ms: Some(40_000), ..Scenario::calm(3, 3, 1) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (150_000, 100 * MIB);
+    scenario.tuning.disk_reserve_bytes = 2 * MIB;
+    let mut script = Script::new(scenario);
+    let nodes @ [leader, _, _] = script.replicas(0).try_into().unwrap();
+    let items = Vec::from_iter((0..8000).map(|_| script.open(leader, 100_000)));
+    script.load_for(leader, 10);
+    script.world.sleep(2000);
+    nodes.into_iter().for_each(|node| script.set_room(node, 15 * MIB / 8));
+    script.world.sleep(2000);
+    let is_taken = |item: &&Item| script.world.call(leader, item.vote(Choice::Approve)).is_ok();
+    items.iter().take_while(is_taken).for_each(drop);
+    script.world.sleep(600_000);
+    assert!(script.takes(leader, 10), "the disks stay full");
+}
+
 #[test]
 fn full_disks_free_themselves_however_many_decisions_are_open() {
     let (mut script, nodes @ [leader, ..]) = keeping(40_000);
@@ -217,9 +237,8 @@ fn full_disks_free_themselves_with_no_room_to_archive_the_decisions_that_keep_th
     assert!(script.takes(leader, 10), "the disks stay full");
 }
 
-#[test]
-#[should_panic(expected = "open bug M63: ")]
-fn so_do_those_that_have_no_old_checkpoints_to_drop() {
+/// Disks are filled so often, while 8,000 decisions are open. Returns whether they have freed themselves.
+fn fill_with_no_old_checkpoints(times: usize) -> (Script, [NodeId; 3], bool) {
     let mut scenario = Scenario { retention_ms: Some(40_000), ..Scenario::calm(3, 3, 1) };
     (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (150_000, 100 * MIB);
     scenario.tuning.disk_reserve_bytes = 2 * MIB;
@@ -227,9 +246,26 @@ fn so_do_those_that_have_no_old_checkpoints_to_drop() {
     let nodes @ [leader, _, _] = script.replicas(0).try_into().unwrap();
     (0..8000).for_each(|_| drop(script.open(leader, 200_000)));
     script.take_their_room(nodes);
+    for _ in 1..times {
+        nodes.into_iter().for_each(|node| script.set_room(node, MIB / 2));
+        script.world.sleep(2000);
+    }
     script.world.sleep(600_000);
     script.rotate(leader);
     let is_free = script.takes(leader, 10);
+    (script, nodes, is_free)
+}
+
+#[test]
+fn so_do_those_that_have_no_old_checkpoints_to_drop() {
+    assert!(fill_with_no_old_checkpoints(1).2, "the disks stay full");
+}
+
+/// A simulated node holds no spare room, like one whose file system cannot allocate room ahead.
+#[test]
+#[should_panic(expected = "open bug M63: ")]
+fn so_do_those_that_are_left_less_than_a_checkpoint() {
+    let (mut script, nodes @ [leader, ..], is_free) = fill_with_no_old_checkpoints(4);
     // That is room for the checkpoint, but less than the reserve.
     nodes.into_iter().filter(|_| !is_free).for_each(|node| script.set_room(node, 3 * MIB / 2));
     script.world.sleep(200_000);
