@@ -23,7 +23,15 @@ The asker counts a difference if the terms are the same, or if the entry lies wi
 
 **Cost.** One more round trip for each 256 old entries, only for a closed replica beside a lagging one. If that lender's disk is from another life of the log, and differs in entries from before 0.9.0, the shard now waits until the operator moves that disk aside.
 
-**What is left.** A foreign entry with a false term is believed if the lagging lender has no checkpoint past it. That is Y206.
-
 **Tests.** `a_closed_replica_believes_no_foreign_entry_beside_empty_disks` in [`comparisons.rs`](../../../crates/sim/tests/repair/comparisons.rs) has a foreign entry of the true term, and one of a false term. With the planted bug `lagging-lender-is-not-compared`, the node with the true entry stops as diverged. The test beside it has no foreign entry, and the shard must go on.
 The tester's script assumed that the shard would serve, and so broke off at `waiting_for_replicas`, having seen no wrong answer in 60 s. A copy that then follows the log's advice and refills the node exits with 0, and the approval reads `approved`.
+
+## Y206: a false term, and a lender with no checkpoint
+
+**Found by** the author of that fix, by reading. The lender's true entry then passed for a tail, and the foreign one was believed.
+
+**Fix.** The two cases leave the same entries, and waiting is safe in both. So every difference counts, unless half of the peers share the asker's log. To count it even then would let one uncut tail stop a sound shard after a power cut.
+
+**Test.** `nor_one_of_another_term_if_the_lagging_replica_has_no_checkpoint_past_it` fails under the planted bug `lagging-lenders-other-term-is-passed-over`. Its first version passed without the fix: it deleted the lender's checkpoint files, and the store still named them. It was not run on real processes.
+
+**Cost.** A sound replica that has lost its checkpoints waits if its only lender has an uncut tail from before 0.9.0. Its log names that node, whose disk the operator can move aside.

@@ -39,6 +39,8 @@ const MOST_WAITING: usize = 256;
 const RESEND_MS: u64 = 300;
 /// A replica that has not answered within this time counts as down.
 const PATIENCE_MS: u64 = 1000;
+/// A question that too few have answered stays out for so long. A slow disk's answer would be lost without it.
+const LONGEST_WAIT_MS: u64 = 5000;
 /// How soon the others are asked again about an entry that differs.
 const REST_MS: u64 = 1000;
 const REPORT_EVERY_MS: u64 = 30_000;
@@ -132,7 +134,7 @@ pub(crate) struct Comparisons {
 }
 
 struct Question {
-    /// The others answer only for the log that leads up to this entry.
+    /// The others answer only for the log that leads up to this entry. It moves on while too few have answered.
     prefix: Option<Position>,
     /// Each replica's answer, which is `None` if its log does not lead up to `prefix`.
     answers: BTreeMap<NodeId, Option<Prints>>,
@@ -144,6 +146,7 @@ struct Question {
     is_repeated: bool,
     send_at: u64,
     patient_until: u64,
+    dropped_at: u64,
 }
 
 /// The want of a comparison. It is longer than any of a repair or an audit, so their answers are never taken for its
@@ -223,6 +226,7 @@ impl Comparisons {
                     is_repeated,
                     send_at,
                     patient_until: send_at + PATIENCE_MS,
+                    dropped_at: send_at + LONGEST_WAIT_MS,
                 });
             }
         }
@@ -239,18 +243,23 @@ impl Comparisons {
                 && question.has_enough(host.id(), shards, group, &peers)
             {
                 self.absent.extend(silent);
-                question.take_unshared(host, place);
+                let is_shared = question.is_shared(host.id(), shards, group, &peers);
+                question.take_unshared(host, place, is_shared);
                 self.report(host, place, &question);
                 question.conclude(place, &mut self.copies.lock().known);
                 continue;
             }
-            if now >= question.send_at && !is_overdue {
+            if now >= question.send_at {
                 question.send_at = now + RESEND_MS;
-                if question.prefix.is_none() {
-                    question.prefix = committed_position(host, shards, place)?;
+                if question.prefix.is_none() || is_overdue {
+                    let later = committed_position(host, shards, place)?;
+                    question.prefix = later.or(question.prefix);
                 }
+                // One that could not tell may have caught up since.
+                let unable = question.answers.iter().filter(|it| is_overdue && it.1.is_none());
+                let silent = silent.into_iter().chain(unable.map(|it| *it.0));
                 let (want, prefix) = (want_from(first), question.prefix);
-                for node in silent.into_iter().filter(|_| prefix.is_some()) {
+                for node in silent.filter(|_| prefix.is_some()) {
                     ask(host, node, group, want.clone(), prefix);
                 }
                 question.asked_again.clear();
@@ -262,8 +271,7 @@ impl Comparisons {
                     }
                 }
             }
-            // A question that is overdue is put anew if it is still wanted, with a later position.
-            self.questions.extend((!is_overdue).then_some((place, question)));
+            self.questions.extend((now < question.dropped_at).then_some((place, question)));
         }
         Ok(())
     }
@@ -334,16 +342,19 @@ impl Question {
     /// A closed replica gets no later one, and after a loss it may have the only log. So it also goes on if nobody is
     /// silent, and each lender that cannot tell has shown its entries.
     fn has_enough(&self, own: NodeId, shards: &Shards, group: Group, peers: &[NodeId]) -> bool {
-        let local = replica(shards, group);
-        if local.is_none()
+        if replica(shards, group).is_none()
             && peers.iter().all(|it| self.answers.contains_key(it))
             && (self.undecided().count() == 0 || planted!("lagging-lender-is-not-compared"))
         {
             return true;
         }
+        self.is_shared(own, shards, group, peers)
+    }
+
+    fn is_shared(&self, own: NodeId, shards: &Shards, group: Group, peers: &[NodeId]) -> bool {
         let counts =
             |node: NodeId| node == own || self.answers.get(&node).is_some_and(Option::is_some);
-        match local.and_then(|it| it.raft().membership()) {
+        match replica(shards, group).and_then(|it| it.raft().membership()) {
             Some(voters) => voters.is_quorum(counts),
             None => is_half_or_more(peers.iter().filter(|it| counts(**it)).count(), peers.len()),
         }
@@ -355,12 +366,13 @@ impl Question {
         unable.map(|(node, _)| *node).filter(|node| !self.unshared.contains_key(node))
     }
 
-    /// Counts those entries as answers, but for any that may be of a tail that is yet to be cut. Such an entry lies
-    /// past its lender's checkpoint, and has another term than this log's.
-    fn take_unshared(&mut self, host: &Host, (group, first): Place) {
+    /// Counts those entries as answers. One that lies past its lender's checkpoint, and has another term than this
+    /// log's, may be of a tail that is yet to be cut. It is passed over only if enough others share this log.
+    fn take_unshared(&mut self, host: &Host, (group, first): Place, is_shared: bool) {
         for (node, (prints, checkpointed)) in std::mem::take(&mut self.unshared) {
             let counts = |index, theirs: &Print| {
-                index <= checkpointed
+                !is_shared && !planted!("lagging-lenders-other-term-is-passed-over")
+                    || index <= checkpointed
                     || own_print(host, (group, index)).is_some_and(|it| it.term == theirs.term)
             };
             let prints = (first..).zip(prints).map(|(at, it)| it.filter(|it| counts(at, it)));

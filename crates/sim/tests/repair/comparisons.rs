@@ -203,6 +203,13 @@ fn closed_beside_a_lagging_replica(spoilt: [NodeId; 2], how: fn(&[u8]) -> Bytes)
     voted.fleet.migrate();
     let aged = &mut voted.fleet.aged;
     aged.script.cut_power(&[2]);
+    go_on_without_node_2(aged);
+    spoilt.into_iter().for_each(|node| aged.lose_files(node, ".checkpoint"));
+    voted
+}
+
+/// The others elect in turn, decide, and then stop.
+fn go_on_without_node_2(aged: &mut Aged) {
     for node in [0, 1, 3, 4] {
         aged.script.cut_power(&[node]);
         aged.script.start(&[node]);
@@ -211,8 +218,6 @@ fn closed_beside_a_lagging_replica(spoilt: [NodeId; 2], how: fn(&[u8]) -> Bytes)
     (0..30).for_each(|_| aged.decide());
     aged.script.world.sleep(60_000);
     aged.script.cut_power(&ALL);
-    spoilt.into_iter().for_each(|node| aged.lose_files(node, ".checkpoint"));
-    voted
 }
 
 #[test]
@@ -247,6 +252,32 @@ fn a_closed_replica_believes_no_foreign_entry_beside_empty_disks() {
     }
 }
 
+/// The lagging replica's entry then looks like a tail that is yet to be cut.
+#[test]
+fn nor_one_of_another_term_if_the_lagging_replica_has_no_checkpoint_past_it() {
+    let (truth, spoilt) = (Voted::truth(false), [3, 4]);
+    let mut voted = Voted::new(false);
+    voted.fleet.migrate();
+    let aged = &mut voted.fleet.aged;
+    aged.script.world.scenario.tuning = Scenario::calm(5, 5, 1).tuning;
+    aged.restart_all();
+    aged.script.world.sleep(3000);
+    aged.script.cut_power(&[2]);
+    aged.wait_for_the_scrubber();
+    go_on_without_node_2(aged);
+    assert_eq!(open_copy(&aged.disk(2), "log").checkpoint_index(0), None);
+    voted.spoil(&spoilt, |it| without_the_vote(&in_another_term(it)));
+    let aged = &mut voted.fleet.aged;
+    spoilt.into_iter().for_each(|node| aged.lose_files(node, ".checkpoint"));
+    [0, 1].into_iter().for_each(|node| aged.disk(node).wipe());
+    aged.script.start(&ALL);
+    aged.script.world.sleep(60_000);
+    for node in spoilt {
+        assert!(aged.script.world.replica(node, 0).is_none(), "node {node} has computed it");
+    }
+    voted.assert_no_other(&truth);
+}
+
 #[test]
 fn a_lagging_replica_that_has_the_same_entries_holds_up_no_closed_one() {
     let mut voted = closed_beside_a_lagging_replica([3, 4], Bytes::copy_from_slice);
@@ -257,10 +288,9 @@ fn a_lagging_replica_that_has_the_same_entries_holds_up_no_closed_one() {
     assert_eq!((outcome, voted_ms), Voted::truth(true));
 }
 
-/// A peer's answer has 256 entries, which takes two seconds at 8 ms a read. The second certificate needs no more
-/// than two answers, and waits behind the repeats of the first one's question.
+/// Each answer of a peer takes two seconds. The second certificate needs no more than two answers, unless it waits
+/// behind repeats of the first one's question.
 #[test]
-#[should_panic(expected = "open bug Y105: ")]
 fn one_old_certificate_floods_no_slow_disk() {
     let mut fleet = Fleet::of_level_6(0);
     fleet.migrate();
@@ -285,7 +315,7 @@ fn one_old_certificate_floods_no_slow_disk() {
         }
         script.world.now() - began
     });
-    assert!(waits_ms.iter().all(|it| *it < 8000), "open bug Y105: they took {waits_ms:?} ms");
+    assert!(waits_ms.iter().all(|it| *it < 8000), "they took {waits_ms:?} ms");
 }
 
 /// Its followers have nothing to compare with, and share its position only once it has sent them its log.
