@@ -19,3 +19,13 @@ None of the losers was built. A hollow base needs no new kind of file, and a ref
 - The store first treated every empty checkpoint as hollow. Its own tests store empty states, rightly, so only a replay draws that conclusion now.
 
 **Cost.** With no retention, a log with a hollow base keeps one more checkpoint, so that a replay has somewhere to start. The archive files before that one depend on peers or on the shelf. Refills can spread a hollow base to every replica.
+
+## An archive that no peer would lend
+
+A model that read this design saw that a damaged archive could stay unrepaired if every base is hollow. The simulator showed it: one node's oldest file was damaged, and its four peers had sound copies.
+
+**Cause.** A lender whose log begins later than the asker's could not tell from its catalog whether its oldest file reaches back far enough, and said that it had nothing. A replay used to make up for that.
+
+**Fix.** It now reads where its oldest part begins. That costs one read of a directory for such a loan. `an_archive_is_repaired_although_every_base_is_hollow` failed before.
+
+**What is left.** Records before a hollow base's first checkpoint cannot be computed again. So they stay damaged if every copy is, or if every peer has let them expire and the retention has since been lifted. `--give-up-history` ends the wait.

@@ -83,7 +83,7 @@ impl Claims {
 
     /// Whether the log was [marked as lacking entries](Self::lose) or abandoned, and the replica has not caught up
     /// since.
-    pub(crate) fn are_lost(&self) -> bool {
+    pub fn are_lost(&self) -> bool {
         self.unclaimed == Some(LOST) || self.are_abandoned()
     }
 
@@ -105,6 +105,12 @@ impl Claims {
     /// The latest entry that it has accepted or knows to be committed.
     pub fn latest(&self) -> Position {
         self.accepted.iter().copied().fold(self.committed, Position::max)
+    }
+
+    /// Whether they say nothing of any entry from `index` on, in any term.
+    pub fn end_before(&self, index: Index) -> bool {
+        let unclaimed = self.unclaimed.iter().filter(|_| !self.are_lost());
+        self.accepted.iter().chain([&self.committed]).chain(unclaimed).all(|it| it.index < index)
     }
 
     /// Whether `log` has an entry of the latest term that it claims, and so every election before it.

@@ -4,6 +4,8 @@
 mod failed_reads;
 #[path = "repair/lost_seals.rs"]
 mod lost_seals;
+#[path = "repair/needless.rs"]
+mod needless;
 #[path = "scripts/script.rs"]
 mod script;
 #[path = "repair/sound_fleets.rs"]
@@ -455,31 +457,6 @@ fn a_damaged_entry_that_was_never_committed_is_dropped_after_a_power_cut_too() {
     aged.assert_all_reads();
 }
 
-/// The others have committed nothing in its place, and cannot until this replica has voted.
-#[test]
-#[should_panic(expected = "open bug M86")]
-fn so_is_a_damaged_entry_that_the_power_cut_itself_left_uncommitted() {
-    let mut aged = Aged::new(1);
-    let leader = aged.script.replicas(0)[0];
-    let (open, _) = aged.script.decision(leader);
-    let Request::Open(signed) = open.clone() else { panic!() };
-    aged.script.send_to_be_logged(leader, &[open], 0);
-    aged.script.world.isolate(&[leader]);
-    aged.script.world.sleep(100);
-    aged.script.cut_power(&ALL);
-    aged.spoil(leader, "log", signed.signature.bare());
-    aged.script.world.cuts.clear();
-    aged.script.start(&ALL);
-    aged.script.world.sleep(60_000);
-    let is_mended = aged.script.world.metrics(leader).unwrap().ready;
-    if !is_mended {
-        aged.give_up_log(leader);
-        aged.script.world.sleep(10_000);
-    }
-    aged.assert_all_reads();
-    assert!(is_mended, "open bug M86: the shard waited for an operator");
-}
-
 /// The next leader's log stays shorter than the dead one's, since nobody asks it for anything.
 #[test]
 fn a_damaged_entry_past_the_end_of_a_quiet_shards_log_is_dropped() {
@@ -926,6 +903,42 @@ fn a_damaged_base_that_no_peer_keeps_costs_no_entry() {
     assert!((base + 1..=store.last_index(0)).all(|index| store.entry(0, index).is_ok()));
     aged.assert_all_reads();
     aged.assert_disks_are_sound();
+}
+
+/// No replica can replay its oldest entries then, and one has dropped more of them than the others.
+#[test]
+fn an_archive_is_repaired_although_every_base_is_hollow() {
+    for ahead in [false, true] {
+        let mut scenario = Scenario { retention_ms: Some(16_000), ..Scenario::calm(5, 5, 1) };
+        (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (100, 200);
+        let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
+        for _ in 0..150 {
+            aged.script.decide(0);
+            aged.script.world.sleep(130);
+        }
+        let order = Order::SetRetention { from_version: 0, retention_ms: None };
+        aged.script.cut_power(&ALL);
+        for node in ALL {
+            let disk = Arc::new(aged.disk(node));
+            let mut store = Store::open(disk, "log", Options::default()).unwrap().0;
+            let through = store.first_index(0) + 40 + 2 * u64::from(node != 0 && ahead);
+            assert!(store.drop_through(0, through, true).unwrap());
+            store.flush().unwrap();
+        }
+        aged.script.start(&ALL);
+        aged.script.order(0, order).unwrap();
+        aged.decide();
+        aged.script.world.sleep(5000);
+        let bases = ALL.map(|node| open_copy(&aged.disk(node), "log").base(0).unwrap());
+        assert!(bases.iter().all(|it| it.size == 0));
+        let (oldest, size) = aged.files(0, "log", ".archive").remove(0);
+        for at in [100, size / 2] {
+            aged.smash(0, &oldest, at);
+        }
+        aged.wait_for_the_scrubber();
+        assert_eq!(aged.damaged(), [0; 5], "{bases:?}");
+        aged.assert_all_reads();
+    }
 }
 
 /// Counts the errors that advise giving up a log, for each test's thread.

@@ -62,3 +62,5 @@ A peer cannot tell either, since an acknowledgement is kept only in the leader's
 
 My first check for an erased segment came after the head had been rebuilt from the segment before. The first start refused, and the second found a sound, empty segment and opened.
 The tests of refusals now start twice.
+
+We later weighed counting every disk whose open segment has no twin as lost. That is not safe in both executions. If most nodes have lost only that file, each record has a good copy, and promise D demands that nothing is given up. The shard would instead record a loss, and hold its references.

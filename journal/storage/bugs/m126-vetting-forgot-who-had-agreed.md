@@ -14,4 +14,12 @@
 
 **Cost.** Two copies of a foreign segment pass if no replica has the true entry. They now do so even if one of them goes before the last replica has answered.
 
-**Left.** The answers are only in memory, so a node that restarts after the trim still needs its operator.
+## A restart forgot them again
+
+The answers are only in memory, so a node that restarted after the trim still needed its operator.
+
+**Fix.** Entries that have expired need no verdict. If no peer has the entry, and a sound one says that it has expired, the node drops its log up to there, as it would for a [damaged entry](../hollow-bases.md). To store the answers would not have helped a node that was down while its peers trimmed.
+
+**Test.** `a_segment_that_the_others_have_trimmed_needs_no_verdict` fails under the planted bug `expired-segment-awaits-a-verdict`. It was not run on real processes.
+
+**Cost.** None that is known. It works from level 9 on. If the peers have lost the entry instead, the segment is a last copy, and only the operator can vouch for it.

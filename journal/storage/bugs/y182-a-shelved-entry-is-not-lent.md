@@ -1,6 +1,6 @@
 # Y182: a damaged entry is not mended once its peers have moved it to the shelf
 
-> Fixed at level 9, unless the node has lost the entries' checksums too (Y214). Its peers now read the packs for a replica that cannot start.
+> Fixed at level 9. Its peers now read the packs for a replica that cannot start. If it has lost the entries' checksums too, it drops them (Y214).
 
 **Found by** seed 1000000056, on an unfinished build of [leases ahead](../../fleet/leases-ahead.md). It passes on the finished one, but only because the timing has shifted.
 
@@ -15,7 +15,7 @@ The first then waited for that entry, which no node had any more. The simulated 
 |---|---|
 | The closed replica reads the shelf itself | Its checkpoint is from before the pack, so it has no list to find and check the pack by |
 | A peer answers the usual question from its packs | It needs no new message, but audits, vetting and comparisons hear those answers as the word of that peer's disk, and all their questions would go to the stores |
-| The replica cuts its log there, and takes a checkpoint | It would forget entries that it has acknowledged |
+| The replica cuts its log there, and takes a checkpoint | It would forget entries that it has acknowledged. Y214 does that, but only once the others hold them |
 
 **The attack on paper**, by another model, found no way in for a wrong byte, and raised four points.
 
@@ -28,8 +28,19 @@ The first then waited for that entry, which no node had any more. The simulated 
 
 **Cost.** Two messages are new. While a replica is closed, each holder reads up to 1 MiB a round from its cache or a store. A sound fleet sends nothing more.
 
-## What is left: Y214
+## Y214: the checksums are lost too
 
-If a segment is lost together with its mirror, its entries have no checksums. A lender must then prove that it has the same log, which it cannot do for a part that it has dropped. The replica stays closed until an operator gives up its log. `so_does_one_that_has_lost_the_checksums_too` shows that, and is expected to fail.
+**Found by** the author of that fix, in the simulator.
 
-By reading, the same is true of a damaged entry that was never committed, once the peers have shelved the one in its place: the pack's entry does not match, and no peer says that it is superseded.
+**Cause.** If a segment is lost together with its mirror, its entries have no checksums. A lender must then prove that it has the same log, which it cannot do for a part that it has dropped. The replica stayed closed until an operator gave up its log.
+
+**Fix.** It asks the members for their claims, as in [M86](m86-a-power-cut-left-a-damaged-entry-uncommitted.md), and cuts its log if the shard has gone on without it. A member in the same life of the log must have recorded a commit at or past this replica's last entry, and must have dropped the damaged one.
+Either that member's log begins after this one's end, so that a sound replica would be sent a checkpoint too. Or a quorum without this replica has recorded as much. The same rule frees a closed replica whose damaged entry has expired.
+
+To prove the log from a pack would have kept the replica's own copy, but its leader would then replace that anyway.
+
+**Test.** `so_does_one_that_has_lost_the_checksums_too` was expected to fail. It was not run on real processes, and no test has the case of the quorum or of the expired entry.
+
+**Cost.** The replica copies its history again, and the old store stays aside.
+
+**What is left.** By reading, a damaged entry that was never committed still needs an operator once the peers have shelved the one in its place. The pack's entry does not match, and no peer says that it is superseded.

@@ -7,17 +7,21 @@
 //! But an election can follow anything, and a checkpoint lists only its last 64 terms. Then the other
 //! replicas are asked, and the entry passes once all have answered and none contradicts it. Their word
 //! never condemns a segment. Replicas copy from each other, so all four may have one foreign entry, and
-//! this node the last true one. A segment that they dispute, or have all lost, stays withheld and as it is.
+//! this node the last true one. A segment that they dispute, or have all lost, stays withheld and as it is,
+//! unless they say that its entries have expired.
 //!
 //! They do settle a *rivalry*. The segments that end a log pass unproved, so if they do not go on from the one
 //! before, the disk shows that one side is foreign, and not which.
 
-use super::{ask, holders, is_left_behind};
+use super::errand::Verdict::Trimmed;
+use super::last_resort::outlive;
+use super::{ask, holders, is_left_behind, replica};
 use crate::host::Host;
 use crate::shard::{Group, Shards, may_have_old_restore};
 use crate::{LOG_DIR, Stop, format};
 use bytes::Bytes;
 use quorate_consensus::{Entry, Index, Payload, Summary};
+use quorate_planted::planted;
 use quorate_protocol::NodeId;
 use quorate_shard::summary_of;
 use quorate_store::{Disk, FileName, GroupId, Options, Recovered, Seam, Store, Supply, Want};
@@ -51,6 +55,8 @@ struct Poll {
     /// stands, unless any holder has ever contradicted it.
     answers: BTreeMap<NodeId, Option<Answer>>,
     was_disputed: bool,
+    /// A holder has said that the entries before this one have expired.
+    expired_before: Index,
     /// The holders that have the last entry, and another next one.
     with_another_next: BTreeSet<NodeId>,
     /// The checkpoint covers the entry, or a peer has the next. So it is no tail that consensus will cut.
@@ -177,6 +183,7 @@ impl Vetting {
                     foreign.into_iter().for_each(|it| disown(&mut host.disk.store, it));
                     continue;
                 } else if !passes {
+                    poll.drop_if_expired(host, shards, Group::from_id(id))?;
                     // However many stay open, the older ones get their turn.
                     let longest_ms = LONGEST_REST_MS.max(FIRST_REST_MS * self.polls.len() as u64);
                     poll.rest_ms = (2 * poll.rest_ms).clamp(FIRST_REST_MS, longest_ms);
@@ -192,13 +199,20 @@ impl Vetting {
         Ok(has_vouched)
     }
 
-    pub(super) fn hear(&mut self, from: NodeId, group: Group, want: &Want, supply: &Supply) {
+    pub(super) fn hear(
+        &mut self,
+        from: NodeId,
+        (group, want): (Group, &Want),
+        supply: &Supply,
+        expired_before: Index,
+    ) {
         for (_, poll) in self.polls.iter_mut().filter(|((_, id), _)| *id == group.id()) {
             if let Seam::At { index, last, next } = &poll.seam
                 && *want == question(*index)
                 && let Some(answer) = poll.answers.get_mut(&from)
             {
                 let latest = compare(last, next.as_ref(), supply);
+                poll.expired_before = poll.expired_before.max(expired_before);
                 poll.was_disputed |= latest == Answer::Contradicts;
                 let has_lost_it = (*answer, latest) == (Some(Answer::Agrees), Answer::CannotTell);
                 if poll.was_disputed || !has_lost_it {
@@ -260,6 +274,7 @@ impl Poll {
             rest_ms: 0,
             answers: BTreeMap::new(),
             was_disputed: false,
+            expired_before: 0,
             with_another_next: BTreeSet::new(),
             is_settled: false,
         }
@@ -269,6 +284,18 @@ impl Poll {
     fn is_last_copy(&self) -> bool {
         let cannot_tell = self.who(Some(Answer::CannotTell)).count();
         self.is_settled && cannot_tell > 0 && cannot_tell == self.answers.len()
+    }
+
+    /// A last copy of what has expired needs no verdict. The segment is unused once the log begins after it.
+    fn drop_if_expired(&self, host: &mut Host, shards: &Shards, group: Group) -> Result<(), Stop> {
+        if let (Seam::At { index, .. }, Some(local)) = (&self.seam, replica(shards, group))
+            && self.is_last_copy()
+            && !planted!("expired-segment-awaits-a-verdict")
+        {
+            let last = Want::Entries { from: *index, until: index + 1 };
+            outlive(host, local, &last, Trimmed(self.expired_before))?;
+        }
+        Ok(())
     }
 
     /// Which rival is foreign, once that is settled. The end loses only if every holder has answered,

@@ -66,6 +66,9 @@ pub mod since {
     /// A replica that cannot start may ask its peers for entries from their packs.
     pub const LOANS_FROM_PACKS: Level = 9;
 
+    /// A replica that cannot start may ask its peers for their claims, and drop the entries that they do not need.
+    pub const NEEDLESS_ENTRIES: Level = 9;
+
     /// A shard leases its expiries before they are due, and the witnesses gather records for which nothing waits.
     pub const LEASES_AHEAD: Level = 9;
 

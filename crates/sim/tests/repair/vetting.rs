@@ -245,14 +245,35 @@ fn such_segments_wait_for_an_absent_replica_until_it_is_written_off() {
 /// Under a retention they trim it, if the last replica is away for that long.
 #[test]
 fn peers_that_have_agreed_still_count_once_they_have_lost_the_entry() {
+    for seed in 1..=std::env::var("VETTING_SEEDS").map_or(4, |it| it.parse().unwrap()) {
+        let mut fleet = Fleet::of(Aged::new(seed), MANY_ELECTIONS);
+        fleet.upgrade(&ALL[..4]);
+        fleet.aged.script.world.sleep(10_000);
+        assert_eq!(fleet.aged.script.world.metrics(0).unwrap().health.damaged, 1);
+        fleet.aged.script.cut_power(&ALL[1..4]);
+        (1..5).for_each(|node| fleet.move_out(node));
+        fleet.aged.script.start(&ALL);
+        fleet.assert_all_are_sound();
+    }
+}
+
+/// A restart has made it forget who had agreed. The others stand for replicas that trimmed further under a
+/// retention, before that was lifted.
+#[test]
+fn a_segment_that_the_others_have_trimmed_needs_no_verdict() {
     let mut fleet = Fleet::new(MANY_ELECTIONS);
     fleet.upgrade(&ALL[..4]);
     fleet.aged.script.world.sleep(10_000);
-    assert_eq!(fleet.aged.script.world.metrics(0).unwrap().health.damaged, 1);
-    fleet.aged.script.cut_power(&ALL[1..4]);
-    (1..5).for_each(|node| fleet.move_out(node));
+    fleet.aged.script.cut_power(&ALL[..4]);
+    for node in 1..5 {
+        let disk = Arc::new(fleet.aged.disk(node));
+        let mut store = Store::open(disk, "log", Options::default()).unwrap().0;
+        store.trim(0, u64::MAX).and_then(|()| store.flush()).unwrap();
+    }
     fleet.aged.script.start(&ALL);
-    fleet.assert_all_are_sound();
+    fleet.aged.wait_for_the_scrubber();
+    assert_eq!((fleet.aged.damaged(), fleet.aged.copies_aside()), ([0; 5], vec![0]));
+    assert!(fleet.aged.script.world.metrics(0).unwrap().ready);
 }
 
 #[test]

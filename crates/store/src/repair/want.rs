@@ -184,7 +184,7 @@ pub(crate) enum Source {
     Entries { wanted: Range<u64>, checksum: Option<u32>, finality: Option<Finality> },
     AnyOf(Range<u64>),
     Checkpoint { file: CheckpointFile, chunk: u64 },
-    Archive { lost: Lost, as_of: u64 },
+    Archive { lost: Lost, as_of: u64, may_be_trimmed: bool },
 }
 
 impl Loan {
@@ -208,7 +208,9 @@ impl Loan {
             }
             Source::AnyOf(wanted) => Ok(lend_any(&snapshot, wanted)),
             Source::Checkpoint { file, chunk } => lend_chunk(&snapshot.dir, file, chunk),
-            Source::Archive { lost, as_of } => lend_records(&snapshot, lost, as_of),
+            Source::Archive { lost, as_of, may_be_trimmed } => {
+                lend_records(&snapshot, lost, as_of, may_be_trimmed)
+            }
         };
         supply.unwrap_or(Supply::Damaged)
     }
@@ -234,13 +236,15 @@ fn lend_entries(
 }
 
 fn lend_any(snapshot: &Snapshot, wanted: Range<u64>) -> Supply {
-    let (mut entries, mut bytes) = (Vec::new(), 0);
-    for index in wanted.take(ENTRIES_PER_WANT as usize) {
-        let entry = snapshot.entry(index).unwrap_or_default();
-        bytes += entry.len() as u64;
-        entries.push(entry);
-        if bytes >= STEP_BYTES {
-            break;
+    let (mut entries, mut room) = (Vec::new(), STEP_BYTES as usize);
+    let (mut next, end) =
+        (wanted.start, wanted.end.min(wanted.start.saturating_add(ENTRIES_PER_WANT)));
+    while next < end && room > 0 {
+        // Neighbours cost one read together.
+        let run = snapshot.read_among(next..end, room).ok().filter(|it| !it.is_empty());
+        for entry in run.unwrap_or_else(|| vec![snapshot.entry(next).unwrap_or_default()]) {
+            (next, room) = (next + 1, room.saturating_sub(entry.len()));
+            entries.push(entry);
         }
     }
     Supply::Entries(entries)
@@ -253,7 +257,22 @@ fn lend_chunk(dir: &Dir, file: CheckpointFile, chunk: u64) -> Result<Supply, Err
     Ok(Supply::Chunk { edition, size: file.size, bytes: read(chunk)?.into() })
 }
 
-fn lend_records(snapshot: &Snapshot, lost: Lost, as_of: u64) -> Result<Supply, Error> {
+/// Whether the archive's oldest part shows that no trim has taken the lost one. Of the asker's very first part, the
+/// oldest records may have expired here. Its archive then begins where this one does.
+fn begins_in_time(snapshot: &Snapshot, lost: &Lost) -> Result<bool, Error> {
+    let latest = if lost.after == 0 { lost.through } else { lost.after };
+    Ok(snapshot.copied_parts_after(0).next().transpose()?.is_some_and(|it| it.index <= latest))
+}
+
+fn lend_records(
+    snapshot: &Snapshot,
+    lost: Lost,
+    as_of: u64,
+    may_be_trimmed: bool,
+) -> Result<Supply, Error> {
+    if may_be_trimmed && !begins_in_time(snapshot, &lost)? {
+        return Ok(Supply::Absent);
+    }
     let (Ok(low), Ok(high)) = (lost.low.try_into(), lost.high.try_into()) else {
         return Ok(Supply::Absent);
     };

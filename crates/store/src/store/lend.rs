@@ -28,8 +28,12 @@ impl Store {
             Want::History(ref lack) => Loanable::choose(group, self.options.opening, lack)
                 .map_or_else(Source::AtHand, Source::History),
             Want::Records(ref lost) => match group.newest_checkpoint() {
-                Some(newest) if newest.index >= lost.through && reaches_back(group, lost) => {
-                    Source::Archive { lost: lost.clone(), as_of: newest.index }
+                Some(newest)
+                    if newest.index >= lost.through
+                        && group.missing_runs_through <= Some(lost.after) =>
+                {
+                    let may_be_trimmed = !reaches_back(group, lost);
+                    Source::Archive { lost: lost.clone(), as_of: newest.index, may_be_trimmed }
                 }
                 _ => absent,
             },
@@ -52,7 +56,7 @@ impl Store {
     }
 }
 
-/// Whether the archive still has its runs from that far back, or all that the asker's would have.
+/// Whether the catalog shows that the archive still has its runs from that far back, or all that the asker's would have.
 fn reaches_back(group: &Group, lost: &Lost) -> bool {
     if let Some(missing) = group.missing_runs_through {
         return missing <= lost.after;

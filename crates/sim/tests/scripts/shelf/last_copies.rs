@@ -277,8 +277,7 @@ fn so_does_one_that_has_lost_a_whole_segment() {
 }
 
 #[test]
-#[should_panic(expected = "open bug Y214")]
 fn so_does_one_that_has_lost_the_checksums_too() {
     assert!(return_without(&["log", "twin"], 0).is_mended(2));
-    assert!(return_without(&["log", "twin"], 2 * SHELVED_MS).is_mended(2), "open bug Y214");
+    assert!(return_without(&["log", "twin"], 2 * SHELVED_MS).is_mended(2));
 }
