@@ -11,4 +11,4 @@ pub(crate) mod questions;
 mod storm;
 mod timers;
 pub(crate) mod waves;
-mod window;
+pub(crate) mod window;

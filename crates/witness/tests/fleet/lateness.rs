@@ -174,3 +174,62 @@ fn a_new_leader_does_not_queue_behind_a_storm() {
     println!("it took {took_ms} ms, and {queued} shards still wait");
     assert!(queued >= SHARDS as usize / 2);
 }
+
+/// A fleet with the least window, in which a wave takes some 50 ms.
+fn narrow() -> World {
+    let mut world = World::new(1, 100, SHARDS);
+    world.always_storms = true;
+    let mut world = world.found();
+    world.run(5000);
+    (world.tick_ms, world.bytes_per_ms) = (8, Some(1_000_000));
+    world
+}
+
+/// Y280. Its shard's open gate is queued, and more links come after it.
+#[test]
+fn a_freeze_does_not_queue_behind_a_storm() {
+    let mut world = narrow();
+    (0..2 * SHARDS).for_each(|nth| rotate(&mut world, 1 + nth % (SHARDS - 1)));
+    world.run(50);
+    (0..3).for_each(|_| rotate(&mut world, 0));
+    world.run(50);
+    let freeze = world.append(0, fixtures::freeze(fixtures::name("robbed")));
+    world.run(20);
+    (0..3).for_each(|_| rotate(&mut world, 0));
+    world.expect_within(10_000, "the freeze", |it| it.shards[0].marked.length >= freeze.length);
+    let queued = world.shards.iter().filter(|it| !it.is_at_rest()).count();
+    assert!(queued >= SHARDS as usize / 2, "only {queued} shards still wait");
+}
+
+/// Y281. Each of the other shards sends a link as soon as its last has passed.
+#[test]
+fn lone_links_do_not_keep_a_shard_with_two_queued() {
+    let mut world = narrow();
+    for ms in 0.. {
+        let is_free = |world: &World, it: ShardId| world.shards[it as usize].is_at_rest();
+        let shard = 1 + ms % (SHARDS - 1);
+        if ms % 7 == 0 && is_free(&world, shard) {
+            rotate(&mut world, shard);
+        }
+        if ms == 500 {
+            (0..2).for_each(|_| rotate(&mut world, 0));
+        } else if ms > 500 && is_free(&world, 0) {
+            break;
+        }
+        assert!(ms < 1500, "the two links are still queued");
+        world.run(1);
+    }
+}
+
+/// Y282. Whichever node is the collector reaches only the leaders, which are too few for a majority.
+#[test]
+fn a_collector_that_does_not_reach_its_tree_soon_holds_nothing_back() {
+    let mut world = narrow();
+    let collector = world.nodes().min_by_key(|it| xxhash_rust::xxh3::xxh3_64(&it.to_le_bytes()));
+    let leaders = Vec::from_iter(world.shards.iter().map(|it| it.leader));
+    let is_cut = move |a, b| Some(a) == collector && !leaders.contains(&Some(b));
+    world.set_links(move |a, b| if is_cut(a, b) || is_cut(b, a) { Link::Cut } else { Link::Open });
+    (0..2 * SHARDS).for_each(|nth| rotate(&mut world, nth % SHARDS));
+    let is_over = |it: &World| it.shards.iter().all(|it| it.is_at_rest());
+    println!("it took {} ms", world.expect_within(5000, "the storm", is_over));
+}

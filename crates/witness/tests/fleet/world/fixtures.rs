@@ -48,6 +48,13 @@ pub fn link(committee: Name, parent: Option<&Epoch>, member: u64) -> Record {
     Record::Link(Arc::new(Link::genesis(Arc::new(epoch.unwrap()), Vec::new())))
 }
 
+/// The link that freezes a committee in its first epoch.
+pub fn freeze(committee: Name) -> Record {
+    let first = Epoch::first(Hash::ZERO, committee, config(0)).unwrap();
+    let frozen = first.successor(Config { frozen: true, ..config(0) }).unwrap();
+    Record::Link(Arc::new(Link::genesis(Arc::new(frozen), Vec::new())))
+}
+
 /// The same link with as many signatures as a rotation of a usual committee has, which makes it about 2 KB.
 pub fn endorsed(link: Record) -> Record {
     let Record::Link(link) = link else { return link };

@@ -43,7 +43,7 @@ pub struct Shard {
     ballot: Ballot,
     log: Vec<(Record, Head)>,
     /// The log's own mark of what has passed the gate.
-    marked: Head,
+    pub marked: Head,
     /// Every head there has ever been, orphans too, with the head before it.
     parents: BTreeMap<Hash, Head>,
 }
