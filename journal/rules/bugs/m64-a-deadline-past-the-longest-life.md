@@ -46,3 +46,17 @@ The checker still has its excuse, `may_guess_ahead_to`. The 1,200 seeds from 913
 
 **Why the rest stays.** `what_a_spell_of_fast_clocks_has_allowed_cannot_be_told_from_what_the_true_time_allows` runs two executions. In one, every clock is eight seconds fast for a spell. In the other, eight seconds pass while the machines are suspended, and their clocks later fall behind by as much.
 Both clocks of every node read the same in the two. The open is too long in the first, and in the second it is in order. It would have been taken in either a moment earlier.
+
+## The third fix: the log's time allows nothing
+
+A model that listed the known bugs saw that those two executions prove too little, and called the rest K43: the open may wait in both.
+
+**Fix.** A new item's terms must fit a time that the log has reached *and* that the median of the running clocks shows now. So the open waits until the true time allows it, or until the shard sets its time back and refuses it. Only a leader judges this, so no level is needed.
+
+**What failed.** The first version went by a quorum's clocks alone. With one replica of three down and one clock a year slow, that stopped every open, where the log's time had let short ones through. `a_history_owns_up_to_what_opened_while_its_time_stood_still` caught it.
+
+**Cost.** After most clocks go back by under ten seconds, a request whose terms are within that of their limit waits for as long. It has not run on real processes.
+
+**Left.** If only two replicas run and one of them stays fast, what the spell had allowed is still taken. To wait there is the first version.
+
+**Test.** `what_only_a_spell_of_fast_clocks_has_allowed_waits_until_the_clocks_allow_it_again` replaces the test of the two executions, which demanded that the open be taken in both.

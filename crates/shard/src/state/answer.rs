@@ -172,7 +172,7 @@ impl ShardState {
             | Request::Roster { .. } => Err(Refusal::invalid("no shard answers this request")),
         };
         match answering {
-            Ok(Answering::NotYet) if let Some(why) = self.why_overdue(request, now.reached_ms) => {
+            Ok(Answering::NotYet) if let Some(why) = self.why_overdue(request, clocks) => {
                 self.done(request, Err(why.into()))
             }
             Ok(Answering::NotYet)
