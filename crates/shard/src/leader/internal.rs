@@ -226,7 +226,9 @@ impl InternalCommands {
     /// slow gets few.
     fn mark_at(&self, shard: &Replicated, gate: &Gate) -> u64 {
         let (ledger, length) = (shard.state.ledger(), shard.state.ledger().head().length);
-        let is_wanted = ledger.owes_mark() || gate.waits_for() > length;
+        let is_wanted = ledger.owes_mark()
+            || gate.waits_for() > length
+            || shard.state.expiry_awaits_mark_of_term();
         let is_free = || !shard.state.awaits_records_after(gate.witnessed().length);
         if is_wanted && is_free() { self.next_mark_at } else { u64::MAX }
     }

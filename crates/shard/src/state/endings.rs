@@ -114,6 +114,11 @@ impl ShardState {
         may_lease.then(|| to_cover_ms.saturating_sub(LEASE_MS).next_multiple_of(LEASES_APART_MS))
     }
 
+    /// Whether an expiry has yet to leave a record behind it, and no lease can be that since the term has no mark.
+    pub(crate) fn expiry_awaits_mark_of_term(&self) -> bool {
+        self.saved.endings.wants_lease && self.saved.ledger.lacks_mark_of_term()
+    }
+
     /// Whether a lease may be due within a second or two of this time.
     pub(crate) fn leases_soon_after(&self, now_ms: Millis) -> bool {
         let is_near = |deadline_ms| deadline_ms <= now_ms + 3 * LEASE_MS;

@@ -164,3 +164,23 @@ fn a_new_leader_takes_no_lease_that_would_make_approvals_wait_for_the_fleet() {
         Ok(Outcome::Approved)
     );
 }
+
+/// Y288. That record is what a copy of the fleet from before the expiry lacks.
+#[test]
+fn a_record_follows_an_expiry_although_its_leader_crashes_at_once() {
+    for life_ms in (5000..5750).step_by(150) {
+        let mut script = Script::new(Scenario::calm(3, 3, 1));
+        let shard = script.replicas(0);
+        let item = script.open(shard[0], life_ms);
+        script.world.sleep(life_ms - 100);
+        while script.outcome(shard[0], &item) == Ok(Outcome::Open) {
+            script.world.sleep(5);
+        }
+        let length =
+            |it: &Script| it.world.core(shard[1]).unwrap().witness().witnessed(0).head().length;
+        let before = length(&script);
+        script.world.kill(shard[0]);
+        script.world.sleep(5000);
+        assert!(length(&script) > before, "after a life of {life_ms} ms");
+    }
+}
