@@ -3,6 +3,7 @@
 mod audits;
 mod bounds;
 mod budgets;
+mod choices;
 mod deferred;
 mod effects;
 mod enactments;

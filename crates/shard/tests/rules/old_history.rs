@@ -60,3 +60,10 @@ fn a_committee_that_has_never_had_a_report_waits_for_no_search() {
     shard.wait(0);
     assert_eq!(revocation(&mut shard), None);
 }
+
+#[test]
+#[should_panic(expected = "open bug K30")]
+fn a_revocation_from_before_level_6_leaves_the_ledger_something_to_hold_by() {
+    let mut shard = cut_short(5, true);
+    assert!(!standing(&mut shard).keys.is_empty(), "open bug K30: only its proposal tells of it");
+}

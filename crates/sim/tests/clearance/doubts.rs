@@ -161,3 +161,16 @@ fn past_a_thousand_held_keys_the_loss_stands_for_the_rest() {
     let last = story.prepare_edit(0, |it| it.pardon = pardon);
     assert_eq!(story.after_waiting_out(last), None);
 }
+
+/// The witnesses read only so many records of holds, although a revocation has ended them all.
+#[test]
+#[should_panic(expected = "open bug K103")]
+fn the_witnesses_clear_a_committee_that_has_revoked_many_keys_under_a_lock() {
+    let mut story = Story::locked(fleet::LEVEL);
+    let last = story.prepare_edit(0, |it| strangers(65).into_iter().for_each(|key| it.revoke(key)));
+    assert_eq!(story.after_waiting_out(last), None);
+    let shard = story.script.replicas(0);
+    story.script.cut_power(&shard);
+    let said = story.script.view(story.script.others(&shard)[0]).revocation;
+    assert!(said.is_none(), "open bug K103: they say {said:?}");
+}

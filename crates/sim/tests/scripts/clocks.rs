@@ -622,3 +622,29 @@ fn a_new_leader_counts_on_from_the_last_entry_and_not_from_its_own_higher_count(
         shard[1]
     }));
 }
+
+/// In the twin, the other clock is a year fast, and the open's terms must be refused.
+#[test]
+#[should_panic(expected = "open bug K74")]
+fn a_bare_majority_with_one_slow_clock_takes_an_open_of_the_longest_life() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    script.cut_power(&[2]);
+    script.skew(&[1], -YEAR_MS);
+    script.world.sleep(10_000);
+    let item = script.sign_open(0, 7 * DAY_MS - 1000);
+    let answer = script.world.call(0, item.request);
+    assert!(answer.is_ok(), "open bug K74: {answer:?}");
+}
+
+/// In the twin, the node has come back with an old disk, and only the one that is down has the last decision.
+#[test]
+#[should_panic(expected = "open bug K74")]
+fn a_bare_majority_goes_on_after_one_of_it_restarts() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let item = script.sign_open(0, DAY_MS);
+    script.cut_power(&[2]);
+    script.restart(&[1]);
+    script.world.sleep(30_000);
+    let answer = script.world.call(0, item.request);
+    assert!(answer.is_ok(), "open bug K74: {answer:?}");
+}

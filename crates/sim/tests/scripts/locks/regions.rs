@@ -219,3 +219,21 @@ fn a_lock_runs_across_regions_that_lose_one_frame_in_a_hundred() {
     println!("it took {took_ms} ms");
     assert!((40_000..60_000).contains(&took_ms), "{took_ms} ms");
 }
+
+/// Each crash brings two changes of leader, and each of those loses the slice that is under way.
+#[test]
+#[should_panic(expected = "open bug Y194")]
+fn a_lock_runs_for_as_long_as_it_is_served_across_regions_while_its_leader_keeps_crashing() {
+    let (mut script, replicas) = locked(spread(12, 1), 20_000);
+    let takeover = begin_takeover(&mut script, replicas[1]);
+    let began = script.world.now();
+    while script.outcome(replicas[1], &takeover) == Ok(Outcome::Open) {
+        assert!(script.world.now() < began + 2 * MINUTE_MS, "the lock stands still");
+        script.world.kill(replicas[0]);
+        script.world.sleep(500);
+        script.world.start(replicas[0]);
+        script.world.sleep(4500);
+    }
+    let took_ms = script.world.now() - began;
+    assert!(took_ms < 30_000, "open bug Y194: a lock of 20 s took {took_ms} ms");
+}
