@@ -140,4 +140,4 @@ Leaving out gossip in every storm, with no window, saved 4% of the bytes and no 
 - A node that missed a wave, and whose relay did not, fetches the link when the wave is repeated. That is one more round trip.
 - While the fleet is out of reach, a routine rotation that passes now leaves its committee under the old epoch for up to ten seconds. That used to hold only for rotations from the first half second.
 - During an upgrade, a new node that an old one hands a climbing wave becomes its collector. Waves are then gathered less well.
-- From 1,152 nodes on, a storm passes at most about 32 links in the time of one wave. That is some 650 a second on quiet machines, and by calculation 150 across regions. A shard's freezes and expiries wait behind its own queued links, for up to eight seconds at each gate.
+- From 1,152 nodes on, a storm passes at most about 32 links in the time of one wave. That is some 650 a second on quiet machines, and by calculation 150 across regions. A shard's expiries wait behind its own queued links, for up to eight seconds at each gate. Its freezes [no longer do](bugs/y280-three-waits-at-the-collectors-window.md).

@@ -17,7 +17,7 @@ A model weighed each on paper. Each case that stays has a test that is expected 
 |---|---|
 | K74, a slow clock | Two replicas of three run, and their clocks are a year apart. If the faster is wrong, terms that only it allows must be refused, and if the slower is, they must be taken. Reports do not wait, so the members can still freeze. Clocks of other nodes could break the tie, but where there are other nodes the shard heals onto one anyway. The test is in the simulator's `clocks.rs` |
 | K74, a restart | A and B have acknowledged a decision, and C has not. A goes down, and B restarts. In one execution B's disk is whole, and in the other it is a snapshot from before that decision, which is the loss of a minority. B and C are the same as after a plain restart with no such decision. To go on would break D and P1, so they wait for A. The test is beside the other |
-| K47 | The thief's vote was acknowledged, so by D it counts, and by P4 the next honest vote ends the decision. Its approval rests on a revoked key, and is held. To clear it by a late vote would pay twice where members have [opened it anew](deferred-votes.md#options). Deferring the honest vote in the same way as a revoked key's would wait for a third member, and would make every honest signer's vote hang until then. That is not built |
+| K47 | The thief's vote was acknowledged, so by D it counts, and by P4 the next honest vote ends the decision. Its approval rests on a revoked key, and is held. To clear it by a late vote would pay twice where members have [opened it anew](deferred-votes.md#options). To defer the honest votes would not help, since in any order the first of them completes the decision |
 | K15 | The witnesses have a removal's hold and not its link. The same prefix is read while the link is on its way, so the hold must be there first. A quorum has approved that removal of a reported key, and its pardon or its next removal with a revocation ends the hold. A salvage could drop such a hold only by a new kind of record. The case of a full list of revoked keys is as safe, and has no test |
 | K103 | `unknown` is a wait, and only while the shard is down. To read more than 64 records would let a tenant make any node read 1,000 for each request. A record that says "no hold stands" after each settlement would end it, and needs a level. The test is in the simulator's `doubts.rs` |
 

@@ -42,14 +42,15 @@ These are simulated, and include the final rotation.
 |---|---|---|
 | A lock of 20 s at 70, 140 and 200 ms, beside three neighbours | 21.5 s | 21.0 s |
 | A lock of 10 s on twelve seeds at those distances | 10.4 to 13.4 s | 10.2 to 11.8 s |
-| A lock of 5 s at 200 to 400 ms, beside two to four neighbours | Not run | 8.6 to 11.2 s |
+| A lock of 5 s at 200 to 400 ms, beside two to four neighbours | 33 s on real processes | 8.6 to 11.2 s |
 | A lock of 40 s there | | 45 to 46 s |
 | The same with one frame in a hundred lost for good | | 42.7 s |
 | A retention of 20 s at 70, 140 and 200 ms | 34 and 36 s | 36 and 40 s |
 
 The retention gains nothing at those distances. Each of its steps still waits for a real read of the roster, during which its clock stops. That is a read for each minute of a real retention, so a few percent by calculation.
 
-On real processes, with debug builds on a machine that was loaded four times over, Y171's lock of 5 s at 200, 300 and 350 ms took 7.3 s. It had taken 25 s or more.
+On real processes, with debug builds on a machine that was loaded four times over, Y171's lock of 5 s at 200, 300 and 350 ms took 7.3 s. The build before took 33 s.
+Y172 was run with 30 locks that ended 0.2 s apart, under cuts of 0.7 s with 0.15 s between them. The build before lost seven vetoes in one trial of four, the earliest by 5.3 s. This one lost none in six trials. The slowest veto took over ten seconds in every trial.
 
 ## Costs
 

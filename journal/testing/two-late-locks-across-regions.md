@@ -9,4 +9,4 @@ A model traced them by logging each step of the lock's clock. Neither seed has a
 | Y193 | 2000710345 | A lock of 2 s is shut after 4.4 s, beside a flood. Its slices take 350 and 660 ms in turn, and a step of that lock counts for at most 375. So it runs at 72%, and its first step and its gate come on top | [Raise the cap](../rules/judging-the-fleet-apart.md) for short locks, which changes a rule of applying |
 | Y194 | 5447 | A lock of 20 s is shut after 40 s, while its leader crashes every 5 s. Each crash brings two changes of leader, since the lead goes back to the preferred node. The step under way in that handover is not logged. So 2.65 s of each five count, and the judge expects more | Log the step before a handover begins |
 
-Neither has a test of its own. Seeds shift with every change, so these numbers hold at `7eff3489`.
+Y194 has a test that is expected to fail, in the simulator's `locks/regions.rs`. Its cure was not built: a slice ends only when the fleet has answered, so each handover would first wait a round trip or two. Seeds shift with every change, so these numbers hold at `7eff3489`.

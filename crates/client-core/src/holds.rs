@@ -33,6 +33,7 @@ pub enum HoldCause {
     /// The committee is frozen.
     Frozen,
     /// A quorum has approved a revocation that has not executed, or a reported key left without one.
+    /// Or the approval rests on a key that was reported after it had left.
     UnsettledKey,
     /// A restore or a loss of data may have undone a revocation.
     Lost,
@@ -148,6 +149,21 @@ impl Held {
         };
         let whose = list(keys.iter().map(|key| holder(key, [captured])));
         Self { cause, keys, why: format!("it rests on {fate} ({whose})"), remedy }
+    }
+
+    /// What holds an approval that rests on these `keys`, which have left and are reported.
+    pub(crate) fn of_reports(captured: &Epoch, keys: BTreeSet<PublicKey>) -> Self {
+        let (name, whose) =
+            (captured.committee(), list(keys.iter().map(|key| holder(key, [captured]))));
+        Self {
+            cause: HoldCause::UnsettledKey,
+            why: format!("it rests on a key that has left and is reported as stolen ({whose})"),
+            remedy: format!(
+                "Revoke that key if it was stolen, and otherwise pardon it. `quorate committee show {name}` \
+                 lists who reported it."
+            ),
+            keys,
+        }
     }
 
     /// What can be said of a clearance alone, such as that of a reply to a vote or of a saved certificate.

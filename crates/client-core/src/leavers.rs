@@ -6,7 +6,8 @@
 
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::{Clearance, Epoch, EpochNumber, Link};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Clearance, Epoch, EpochNumber, Link, Reports};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -42,6 +43,23 @@ pub fn removes(parent: &Epoch, child: &Epoch, deed: Deed, key: &PublicKey) -> bo
 /// Whether this step [`removes`] that power with or during a freeze, and does not revoke `key`.
 pub fn removes_in_a_freeze(parent: &Epoch, child: &Epoch, deed: Deed, key: &PublicKey) -> bool {
     has_a_freeze(parent, child) && removes(parent, child, deed, key) && !child.has_revoked(key)
+}
+
+/// The keys that have opened or approved an approval, and have since lost that power without being revoked. No
+/// epoch says whether such a key is stolen, so a payer asks whether it [is reported](is_reported).
+pub fn retired<'a>(
+    certificate: &'a Certificate,
+    live: &'a Epoch,
+) -> impl Iterator<Item = PublicKey> {
+    let may_have_any =
+        certificate.outcome == Outcome::Approved && certificate.epoch.number() < live.number();
+    let deeds = may_have_any.then(|| Deed::all_in(certificate)).into_iter().flatten();
+    deeds.filter(|(deed, key)| !deed.is_allowed(live, key) && !live.has_revoked(key)).map(|it| it.1)
+}
+
+/// Whether a report of `key` stands, or has just been ended by its revocation.
+pub fn is_reported(reports: &Reports, key: &PublicKey) -> bool {
+    reports.epoch.has_revoked(key) || reports.keys.iter().any(|it| it.key.is(key))
 }
 
 fn has_a_freeze(parent: &Epoch, child: &Epoch) -> bool {

@@ -6,7 +6,7 @@ use quorate_protocol::attestation::Attestation;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{CommitteeView, Revocation};
 use quorate_protocol::stream::{FeedQuery, Outcomes};
-use quorate_protocol::{Epoch, EpochNumber, Generation, GenerationId, Id, Name, Nonce};
+use quorate_protocol::{Epoch, EpochNumber, Generation, GenerationId, Id, Name, Nonce, Reports};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 
@@ -105,6 +105,9 @@ pub trait Service {
 
     /// Where a decision stands.
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error>;
+
+    /// The reports of theft that stand in a committee.
+    async fn reports(&self, committee: Name) -> Result<Reports, Error>;
 
     /// A page of the feed, and the decisions whose proofs only a newer release can read. With `elsewhere`, it asks
     /// another node than it did last.

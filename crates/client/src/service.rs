@@ -195,6 +195,10 @@ impl Service for Client {
         Ok(ask!(self, Request::Chain { committee, from, limit, times }, Reply::Chain(it) => *it)?)
     }
 
+    async fn reports(&self, committee: Name) -> Result<quorate_protocol::Reports, Error> {
+        Ok(Client::reports(self, committee).await?)
+    }
+
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error> {
         Ok(Client::certificate(self, committee, id).await?)
     }

@@ -1,10 +1,10 @@
 //! The end of a committee's chain, and the hold that it puts on an approval.
 
 use crate::record::Hold;
-use quorate_client::leavers::{Deed, removes, removes_in_a_freeze};
+use quorate_client::leavers::{Deed, is_reported, removes, removes_in_a_freeze, retired};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::{Clearance, Epoch, EpochNumber};
+use quorate_protocol::{Clearance, Epoch, EpochNumber, Reports};
 use std::sync::Arc;
 
 fn revokes(parent: &Epoch, child: &Epoch, _: Deed, key: &PublicKey) -> bool {
@@ -46,6 +46,17 @@ impl Past {
         let steps = self.steps(certificate).skip_while(is_calm);
         let strikes = if is_inherited { removes } else { removes_in_a_freeze };
         self.last_step(steps, certificate, "retired in an incident", strikes)
+    }
+
+    /// The hold for a key that has left, if it is reported.
+    pub fn report(&self, certificate: &Certificate, reports: &Reports) -> Option<Hold> {
+        let strikes = |parent: &Epoch, child: &Epoch, deed, key: &PublicKey| {
+            removes(parent, child, deed, key)
+                && is_reported(reports, key)
+                && retired(certificate, self.live()).any(|it| it == *key)
+        };
+        let fate = "retired, and that is reported as stolen";
+        self.last_step(self.steps(certificate), certificate, fate, strikes)
     }
 
     /// Every epoch that could be the one of its hold.

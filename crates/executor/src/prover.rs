@@ -8,14 +8,14 @@ use crate::shell::{is_unanswered, seems_gone};
 use crate::{Halt, Host};
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
-use quorate_client::leavers::Deed;
+use quorate_client::leavers::{Deed, retired};
 use quorate_client::{Attested, ChainError, Error, Place, VerifiedCertificate};
 use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Ending, Outcomes};
-use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal, ShardId};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal, Reports, ShardId};
 use serde_json::json;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
@@ -67,6 +67,8 @@ struct Claim {
     /// What a later verifier needs, if the receipt is not a founder's.
     roster: Option<Arc<RosterHistory>>,
     past: Arc<Past>,
+    /// Those of its committee, if one of its keys has retired.
+    reports: Option<Arc<Reports>>,
 }
 
 impl<'a, H: Host> Prover<'a, H> {
@@ -83,17 +85,20 @@ impl<'a, H: Host> Prover<'a, H> {
         let verify = move |claims: Vec<Claim>| {
             let (certificates, grounds): (Vec<_>, Vec<_>) = claims
                 .into_iter()
-                .map(|it| (it.certificate, (it.trust, it.past, it.roster)))
+                .map(|it| (it.certificate, (it.trust, it.past, it.roster, it.reports)))
                 .unzip();
-            let all = certificates.into_iter().zip(&grounds).map(|(it, (trust, past, _))| {
+            let all = certificates.into_iter().zip(&grounds).map(|(it, (trust, past, ..))| {
                 let captured = past.epoch(it.epoch.number()).expect("it was reached");
                 (it, &**trust, &**captured)
             });
             let verdicts = VerifiedCertificate::check_each(all.collect(), &verifier).into_iter();
             verdicts
                 .zip(&grounds)
-                .map(|(it, (_, past, roster))| {
-                    Ok(proven::<H>(&it?, past, with_certificate, roster.as_deref(), upgraded_ms))
+                .map(|(it, (_, past, roster, reports))| {
+                    let (it, roster) = (it?, roster.as_deref());
+                    let proven = proven::<H>(&it, past, with_certificate, roster, upgraded_ms);
+                    let hold = proven.hold.or_else(|| past.report(&it, reports.as_ref()?));
+                    Ok(Proven { hold, ..proven })
                 })
                 .collect()
         };
@@ -220,8 +225,9 @@ impl<'a, H: Host> Prover<'a, H> {
                 None => (id, Box::pin(self.fetch(committee, id)).await),
             };
         let mut all = stream::iter(approvals).map(fetch).buffered(FETCHES_AT_ONCE);
+        let mut reports = None;
         while let Some((id, evidence)) = all.next().await {
-            let claim = self.claim(id, evidence, &mut past).await;
+            let claim = self.claim(id, evidence, &mut past, &mut reports).await;
             let is_last = claim.as_ref().is_err_and(is_unanswered);
             claims.push((id, claim.map(|it| self.pool.submit(it))));
             if is_last {
@@ -282,6 +288,7 @@ impl<'a, H: Host> Prover<'a, H> {
         id: Id,
         evidence: Result<Evidence>,
         past: &mut Arc<Past>,
+        reports: &mut Option<Arc<Reports>>,
     ) -> Result<Claim> {
         let certificate = match evidence? {
             Evidence::Fetched(certificate) => {
@@ -313,7 +320,12 @@ impl<'a, H: Host> Prover<'a, H> {
             true => Box::pin(client.history_for(receipt)).await.map_err(unproven)?,
             false => None,
         };
-        Ok(Claim { certificate, trust, roster, past: past.clone() })
+        let has_retired_key = retired(&certificate, past.live()).next().is_some();
+        if has_retired_key && reports.is_none() {
+            *reports = Some(Box::pin(client.reports(past.live().committee())).await?.into());
+        }
+        let reports = reports.clone().filter(|_| has_retired_key);
+        Ok(Claim { certificate, trust, roster, past: past.clone(), reports })
     }
 
     /// Extends `past` back to the epoch with this number, and returns that.

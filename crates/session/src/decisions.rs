@@ -123,6 +123,7 @@ impl Session {
                 .check_activated(pin, captured.number(), captured.hash())
                 .await
                 .map_err(read_error)?;
+            reader.check_retired(pin, [certificate]).await.map_err(read_error)?;
             clearance = pin.clearance(certificate, Revocation::holds(view.revocation)?);
             held = pin.held(certificate, view.revocation);
         }

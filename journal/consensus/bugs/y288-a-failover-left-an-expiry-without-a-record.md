@@ -12,4 +12,4 @@
 
 **Cost.** One mark after such a failover. Only a leader decides this, so no level is needed.
 
-**Test.** `a_record_follows_an_expiry_although_its_leader_crashes_at_once`, in the simulator's `rollbacks/leases.rs`.
+**Test.** `a_record_follows_an_expiry_although_its_leader_crashes_at_once`, in the simulator's `rollbacks/leases.rs`. The tester's case now shows the fork, on real processes.

@@ -10,7 +10,7 @@
 | Y281 | A shard with two links, while others kept sending lone ones | Lone links need no room, but take it, so they could fill the window for good | One queued wave may always be on its way beside those that need no room |
 | Y282 | Every wave, if the collector reached the leaders but not its tree | Each held the window for half a second, and the collector's word kept the origins from trying their own trees | A collector that has heard no majority for 1.5 s holds nothing back |
 
-**Tests.** The last three in the witnesses' `lateness.rs`. BEFOREW
+**Tests.** The last three in the witnesses' `lateness.rs`.
 
 **Cost.** A storm of freezes, or of revocations that have to wait, is not paced, so its machines' replicas wait as they did with no window. Neither is a storm whose waves take over 1.5 s.
 The storm on crowded machines took 3.7 s with a backlog of 147 ms at its p99, within its test's bounds. Only routing changes, so no level is needed.

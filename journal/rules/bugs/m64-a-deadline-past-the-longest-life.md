@@ -53,7 +53,7 @@ A model that listed the known bugs saw that those two executions prove too littl
 
 **Fix.** A new item's terms must fit a time that the log has reached *and* that the median of the running clocks shows now. So the open waits until the true time allows it, or until the shard sets its time back and refuses it. Only a leader judges this, so no level is needed.
 
-**What failed.** The first version went by a quorum's clocks alone. With one replica of three down and one clock a year slow, that stopped every open, where the log's time had let short ones through. `a_history_owns_up_to_what_opened_while_its_time_stood_still` caught it.
+**What failed.** The first version went by a quorum's clocks alone. With one replica of three down and one clock a year slow, that stopped every open, where the log's time had let short ones through. `a_history_owns_up_to_what_opened_while_its_time_stood_still` caught it, and so did seed 124.
 
 **Cost.** After most clocks go back by under ten seconds, a request whose terms are within that of their limit waits for as long. It has not run on real processes.
 

@@ -200,7 +200,12 @@ impl Payer {
                 }
                 if needs_read {
                     let attested = together.get(&name).cloned();
-                    let read = self.refresh(reader, committee, attested, shard, bookmark).await;
+                    let mut read = self.refresh(reader, committee, attested, shard, bookmark).await;
+                    if read.as_ref().is_ok_and(|it| it.wait.is_none()) {
+                        let left = self.in_hand[0].left.iter().flat_map(|it| &it.certificate);
+                        let own = Vec::from_iter(left.filter(|it| it.epoch.committee() == name));
+                        read = reader.check_retired(committee, own).await.and(read);
+                    }
                     self.silent.extend(matches!(read, Err(Error::Failure(_))).then_some(name));
                     match read {
                         Ok(reading) => _ = waits.insert(name, reading),
@@ -255,7 +260,9 @@ impl Payer {
             place.bookmark = bookmark;
             match clearance {
                 None => page.certificates.push(certificate),
-                Some(Clearance::Clear) if waits.contains_key(&name) => {
+                Some(Clearance::Clear)
+                    if waits.contains_key(&name) && !place.owed.contains_key(&name) =>
+                {
                     page.certificates.push(certificate)
                 }
                 Some(Clearance::Revoked) => {
@@ -307,6 +314,9 @@ impl Payer {
                 let wait = loop {
                     let permit = permits.next(&reader.service).await?;
                     let wait = self.refresh(reader, &committee, None, shard, bookmark).await?.wait;
+                    if wait.is_none() {
+                        reader.check_retired(&committee, [&certificate]).await?;
+                    }
                     if permit.left_ms(reader.service.now()) > 0 {
                         break wait;
                     }

@@ -85,6 +85,10 @@ impl Service for Host {
         self.get(Ask::get(format!("/committees/{committee}/chain"), query)).await
     }
 
+    async fn reports(&self, committee: Name) -> Result<quorate_protocol::Reports, Error> {
+        self.get(Ask::get(format!("/committees/{committee}/reports"), Value::Null)).await
+    }
+
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error> {
         let path = format!("/committees/{committee}/decisions/{id}/certificate");
         // Only with `times` does a receipt cover who voted.

@@ -161,8 +161,7 @@ impl Reader<Host> {
 
     /// What a thaw must settle. Its epoch is verified, and the rest is the server's word.
     pub(super) async fn standing_reports(&self, of: &Committee) -> Result<Reports, Error> {
-        let path = format!("/committees/{}/reports", of.name());
-        let reports: Reports = self.service.get(Ask::get(path, Value::Null)).await?;
+        let reports = crate::Service::reports(&self.service, of.name()).await?;
         self.check_activated(of, reports.epoch.number(), reports.epoch.hash()).await?;
         Ok(reports)
     }
@@ -186,6 +185,7 @@ impl Reader<Host> {
             Outcome::Approved => self.attested(of).await?.0.revocation,
             _ => None,
         };
+        self.check_retired(of, [&proof]).await?;
         self.check_present(&proof.receipt.key)?;
         let clearance = of.clearance(&proof, Revocation::holds(revocation)?);
         let held = of.held(&proof, revocation);

@@ -1,12 +1,12 @@
 //! A committee's pin: its genesis, and the part of its chain that has been verified.
 
 use crate::error::require;
-use crate::leavers::Leavers;
+use crate::leavers::{Leavers, is_reported, retired};
 use crate::{Error, Held, Reader, Service, VerifiedCertificate, lock};
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Outcome, Revocation};
 use quorate_protocol::{Clearance, Epoch, EpochNumber, Failure, Name, Refusal};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 
 /// Past epochs that are kept whole. A reader of a feed meets them nearly in order.
@@ -24,6 +24,8 @@ struct Verified {
     hashes: VecDeque<Hash>,
     kept: VecDeque<Arc<Epoch>>,
     leavers: Leavers,
+    /// The retired keys that were reported when [`Reader::check_retired`] last asked about them.
+    reported: BTreeSet<PublicKey>,
     /// Otherwise it is whichever committee the server showed under its name.
     is_chosen: bool,
 }
@@ -32,6 +34,11 @@ impl Verified {
     fn hash_at(&self, number: EpochNumber) -> Option<Hash> {
         let age = self.head.number().checked_sub(number)?;
         self.hashes.get(usize::try_from(age).ok()?).copied()
+    }
+
+    fn reported_in<'a>(&'a self, of: &'a VerifiedCertificate) -> impl Iterator<Item = PublicKey> {
+        let keys = (!self.reported.is_empty()).then(|| retired(of, &self.head));
+        keys.into_iter().flatten().filter(|key| self.reported.contains(key))
     }
 
     fn first(&self) -> EpochNumber {
@@ -46,8 +53,8 @@ impl Committee {
     }
 
     pub(super) fn starting(head: Arc<Epoch>, is_chosen: bool) -> Self {
-        let (hashes, (kept, leavers)) = ([head.hash()].into(), Default::default());
-        Self(Arc::new(Mutex::new(Verified { head, hashes, kept, leavers, is_chosen })))
+        let (hashes, (kept, leavers, reported)) = ([head.hash()].into(), Default::default());
+        Self(Arc::new(Mutex::new(Verified { head, hashes, kept, leavers, reported, is_chosen })))
     }
 
     /// For whatever leads to a payment. Anyone can found a committee under a free name.
@@ -67,9 +74,11 @@ impl Committee {
 
     /// Whether an approval that was verified against this pin may be acted on, as of the last [`Reader::live`].
     /// That read also says whether the committee [`is_revoking`](quorate_protocol::reply::Revocation::holds).
+    /// [`Reader::check_retired`] must have followed it.
     pub fn clearance(&self, of: &VerifiedCertificate, is_revoking: bool) -> Option<Clearance> {
         let it = lock(&self.0);
-        it.leavers.judge(of, of.clearance(&it.head)).map(|found| found.held_if(is_revoking))
+        let is_held = is_revoking || it.reported_in(of).next().is_some();
+        it.leavers.judge(of, of.clearance(&it.head)).map(|found| found.held_if(is_held))
     }
 
     /// The cause and the remedy, if that [clearance](Self::clearance) holds the approval. `revocation` is what
@@ -78,7 +87,10 @@ impl Committee {
         let it = lock(&self.0);
         let all =
             || Held::of_committee(&it.head, revocation).filter(|_| of.outcome == Outcome::Approved);
-        Held::of_keys(of, &it.head, &it.leavers).or_else(all)
+        Held::of_keys(of, &it.head, &it.leavers).or_else(all).or_else(|| {
+            let keys = BTreeSet::from_iter(it.reported_in(of));
+            (!keys.is_empty()).then(|| Held::of_reports(&of.epoch, keys))
+        })
     }
 
     /// Its name.
@@ -124,6 +136,26 @@ impl Committee {
         it.leavers.merge(leavers);
         let lacking = it.first().saturating_sub(from) as usize;
         it.hashes.extend(hashes[..lacking].iter().rev());
+    }
+}
+
+impl<S: Service> Reader<S> {
+    /// Learns whether these approvals rest on a key that has left and is reported. One report then holds them.
+    /// It reads nothing unless one of their keys has left, as of the pin's head.
+    pub async fn check_retired<'a>(
+        &self,
+        of: &Committee,
+        approvals: impl IntoIterator<Item = &'a VerifiedCertificate>,
+    ) -> Result<(), Error> {
+        let (head, mut keys) = (of.head(), BTreeSet::new());
+        approvals.into_iter().for_each(|it| keys.extend(retired(it, &head)));
+        if !keys.is_empty() {
+            let reports = self.service.reports(head.committee()).await?;
+            let reported = &mut lock(&of.0).reported;
+            reported.retain(|key| !keys.contains(key));
+            reported.extend(keys.into_iter().filter(|key| is_reported(&reports, key)));
+        }
+        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@
 //! fail, and drops the payer's calls in the middle of a read. In one test a balancer now and then
 //! answers every read of the committee with what it gave before.
 
-use super::{Story, THIEF, revoke_thief};
+use super::{Story, THIEF, remove_thief, revoke_thief};
 use quorate_client_core::feed::{CheckedPage, FeedOptions, Payer, PayerOptions};
 use quorate_client_core::{
     Committees, Error, Fleet, Learned, Live, Moment, Reader, Roster, Service,
@@ -15,6 +15,7 @@ use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{FeedQuery, Outcomes, Selection};
 use quorate_protocol::*;
+use quorate_sim::operator;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -119,6 +120,13 @@ impl Service for &Network {
         let request = Request::Chain { committee, from, limit: limit.min(3), times };
         let Reply::Chain(page) = self.ask(request).await? else { panic!() };
         Ok(*page)
+    }
+
+    async fn reports(&self, committee: Name) -> Result<quorate_protocol::Reports, Error> {
+        match self.ask(Request::Reports { committee }).await? {
+            Reply::Reports(it) => Ok(*it),
+            other => panic!("{other:?}"),
+        }
     }
 
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error> {
@@ -396,4 +404,55 @@ fn step_after_a_resume(latency_ms: Millis, later_ms: Millis) -> Result<Option<Ve
     drop(story);
     network.stalled_ms.update(|it| it + later_ms);
     step(&mut program)
+}
+
+/// K33. A seed draws the order of the approvals and how the report is settled. Reads fail and are dropped.
+#[test]
+fn an_approval_by_a_key_that_has_left_waits_while_one_member_reports_that_key() {
+    for seed in 0..8 {
+        let (network, is_stolen) = (Network::new(seed, false), seed % 2 == 0);
+        let mut approvers = Vec::from_iter((0..4).map(|_| [2, THIEF][network.draw(2) as usize]));
+        approvers.insert(network.draw(5) as usize, THIEF);
+        let mut story = network.story.borrow_mut();
+        let all = Vec::from_iter(approvers.iter().map(|by| story.decide(1, *by).open.body.id()));
+        story.rotate(0, |it| {
+            remove_thief(it);
+            it.stop_threshold = Some(2);
+        });
+        let key = operator(THIEF).1.key;
+        let report = Report::sign(&story.script.epoch, key, operator(1).0);
+        story.script.insist(0, Request::Report(report.into())).unwrap();
+        assert!(!story.script.view(0).epoch.config().frozen);
+        drop(story);
+
+        let (mut program, mut paid) = (Program::start(&network, None), Vec::new());
+        let mut pay = |paid: &mut Vec<Id>| {
+            for _ in 0..100 {
+                network.story.borrow_mut().script.world.sleep(300);
+                let step = program.step(network.story.borrow().script.world.now());
+                let polled = std::pin::pin!(step).poll(&mut Context::from_waker(Waker::noop()));
+                if let Poll::Ready(Ok(Some(ids))) = polled {
+                    paid.extend(ids);
+                }
+            }
+        };
+        pay(&mut paid);
+        assert_eq!(
+            paid,
+            all[..approvers.iter().position(|by| *by == THIEF).unwrap()],
+            "seed {seed}"
+        );
+
+        let mut story = network.story.borrow_mut();
+        if is_stolen {
+            story.rotate(0, |it| it.revoke(key));
+        } else {
+            let last = story.prepare_pardon(key.into());
+            story.script.execute(0, last);
+        }
+        drop(story);
+        pay(&mut paid);
+        let due = all.iter().zip(&approvers).filter(|(_, by)| !is_stolen || **by != THIEF);
+        assert_eq!(paid, Vec::from_iter(due.map(|it| *it.0)), "seed {seed}");
+    }
 }
