@@ -454,7 +454,6 @@ fn a_replica_on_an_abandoned_disk_soon_stops_though_the_others_are_unsure_too() 
 
 /// The leader gives the handover up, and is deposed when the successor has at last stored its new term.
 #[test]
-#[should_panic(expected = "open bug M128: ")]
 fn a_failed_handover_to_a_slow_disk_costs_no_later_election() {
     let after_a_restart = || {
         let mut script = Script::new(Scenario::calm(5, 5, 1));
@@ -483,7 +482,7 @@ fn a_failed_handover_to_a_slow_disk_costs_no_later_election() {
         script.insist(1, open).unwrap();
         let wait_ms = script.world.now() - sent;
         let is_deposed = term(&script, 1) > first_term;
-        assert!(wait_ms < 200 || !is_deposed, "open bug M128: an election took {wait_ms} ms");
+        assert!(wait_ms < 200 || !is_deposed, "an election took {wait_ms} ms");
         assert!(wait_ms < 200, "an open took {wait_ms} ms");
         script.world.sleep(100);
     }
