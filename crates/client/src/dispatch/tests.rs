@@ -132,9 +132,16 @@ fn a_removed_node_is_passed_over_though_it_still_holds_the_shard() {
 
 /// A client of three nodes that never speak, whose `request` has moved enough and is out on node 0.
 fn with_moved_job(mute: &TcpListener, request: Request) -> Dispatcher {
+    let (mut dispatcher, mut job) = with_new_job(mute, request);
+    job.stalls = MAX_MOVES;
+    dispatcher.attempt(job);
+    dispatcher
+}
+
+fn with_new_job(mute: &TcpListener, request: Request) -> (Dispatcher, Job) {
     let mut file = file(&mute.local_addr().unwrap().to_string());
     file.nodes = Vec::from_iter((0..3).map(|id| NodeEntry { id, ..file.nodes[0].clone() }));
-    let mut dispatcher = Dispatcher::new(
+    let dispatcher = Dispatcher::new(
         Dialer::new(&file).unwrap(),
         Routes::new(&file, None, 1),
         Options::default(),
@@ -142,16 +149,25 @@ fn with_moved_job(mute: &TcpListener, request: Request) -> Dispatcher {
         Omissions::default(),
         unbounded_channel().0,
     );
-    let mut job = Job::new(request, Some(0), Sink::Nobody, dispatcher.now, Duration::from_secs(60));
-    job.stalls = MAX_MOVES;
-    dispatcher.attempt(job);
-    dispatcher
+    let job = Job::new(request, Some(0), Sink::Nobody, dispatcher.now, Duration::from_secs(60));
+    (dispatcher, job)
 }
 
 /// Ticks until a node that has never been heard counts as silent, and once more.
 fn wait_out_patience(dispatcher: &mut Dispatcher) {
     let patience = Options::default().patience.div_duration_f32(TICK).round() as u32;
     (0..3 * patience + 2).for_each(|_| dispatcher.tick());
+}
+
+#[tokio::test]
+async fn a_request_that_has_never_stalled_leaves_a_silent_node_though_no_other_has_answered() {
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let read = Request::Committee { committee: "a".parse().unwrap() };
+    let (mut dispatcher, job) = with_new_job(&mute, read);
+    dispatcher.attempt(job);
+    assert!(dispatcher.link(0).has_jobs());
+    wait_out_patience(&mut dispatcher);
+    assert!(!dispatcher.link(0).has_jobs());
 }
 
 #[tokio::test]

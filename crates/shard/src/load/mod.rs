@@ -67,9 +67,11 @@ impl Load {
             && self.waiting >= worst_waiting.saturating_mul(3).saturating_add(PRESSED_WAITING)
     }
 
-    /// Whether a node whose lasting load this is would soon have a long backlog, if it starved.
-    pub fn cannot_wait(self) -> bool {
-        self.running >= HASTY_RUNNING
+    /// Whether it would soon have a long backlog, if it starved. It usually has much to do, or has since the `lasting`
+    /// load was taken.
+    pub fn cannot_wait(self, lasting: Self) -> bool {
+        lasting.running >= HASTY_RUNNING
+            || self.running >= lasting.running.max(LIGHT_RUNNING).saturating_mul(2)
     }
 
     /// Like `is_starved`, by a narrower gap, which busy peers leave room for. It proves nothing unless it lasts.

@@ -14,6 +14,10 @@ const LASTING_MS: f32 = 1500.0;
 const LONGEST_READING_MS: f32 = 500.0;
 /// The worst fades to a third in this time.
 const MEMORY_MS: f32 = 10_000.0;
+/// A loop with little to do means to sleep through part of each stall, so a starved one's waiting swings. Once it has
+/// been this high, it need only stay so far above its peers'.
+const STARVED_PEAK: f32 = 70.0;
+const STARVED_TROUGH_GAP: u8 = 40;
 
 /// Follows one node's readings. All shares are in percent.
 #[derive(Debug, Clone, Copy, Default)]
@@ -57,6 +61,13 @@ impl Trend {
             waiting: lasting.waiting.min(present.waiting),
             stolen: lasting.stolen.min(present.stolen),
         }
+    }
+
+    /// Like [`Load::may_be_starved`], but a dip does not end it.
+    pub fn may_be_starved(&self, present: Load, usual_waiting: u8) -> bool {
+        present.may_be_starved(usual_waiting)
+            || self.worst_moment >= STARVED_PEAK
+                && present.waiting >= usual_waiting.saturating_add(STARVED_TROUGH_GAP)
     }
 
     /// The `present` load, or that of a recent spell if it was worse.

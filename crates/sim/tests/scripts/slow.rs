@@ -57,9 +57,18 @@ fn a_shard_whose_needed_disks_are_slow_answers_every_try_and_rotates() {
 
 #[test]
 fn a_starved_node_leads_nothing_and_forwards_little_until_it_is_fed() {
+    starve_and_feed(None);
+}
+
+#[test]
+fn so_does_one_that_had_much_to_do() {
+    starve_and_feed(Some(Load::new(60, 0)));
+}
+
+fn starve_and_feed(usual: Option<Load>) {
     let mut script = Script::new(Scenario::calm(5, 5, 10));
     let node = script.replicas(0)[0];
-    script.world.set_load(node, Load::new(60, 0));
+    usual.into_iter().for_each(|it| script.world.set_load(node, it));
     script.keep_reading(node, 1000);
     assert_eq!(script.leads(node), 2);
     script.world.set_load(node, Load::new(20, 80));
