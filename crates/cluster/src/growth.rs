@@ -85,6 +85,15 @@ impl Contacts {
         files::write(&dir.join(CONTACTS), &contacts_text(&all))
     }
 
+    /// Leaves out the nodes that are only prepared, unless they live on that `machine`. After a power cut the successor
+    /// would have every shard wait for them, and they would refuse its new key.
+    pub fn write_for_successor(&self, machine: &Path) -> Result<()> {
+        let mut nodes = [&self.nodes[..], &self.lingering].concat();
+        nodes
+            .retain(|it| it.id < self.fleet.network.next_node || node_dir(machine, it.id).exists());
+        files::write(&machine.join(CONTACTS), &contacts_text(&nodes))
+    }
+
     /// Tells a new node, whose files are in `cluster`, which nodes are out.
     pub fn introduce(&self, cluster: &Path, id: NodeId) -> Result<()> {
         let config = node_dir(cluster, id).join(NODE_CONFIG);

@@ -152,7 +152,10 @@ pub fn prepare(path: &Path, out: &Path, ids: &[NodeId], certify: bool) -> Result
         files::set_aside(&dir, id)?;
     }
     machines::write(&fleet, &machines, authority.as_ref(), &access, out)?;
-    homes.into_iter().try_for_each(|(dir, id)| vacancies.introduce(&dir, id))?;
+    for (dir, id) in homes {
+        vacancies.contacts.write_for_successor(&dir)?;
+        vacancies.introduce(&dir, id)?;
+    }
     Ok(reviving)
 }
 

@@ -56,6 +56,16 @@ fn one_command_ends_a_power_cut_that_killed_most_of_a_shard_and_the_old_machine_
 /// The machines of a founding, with TLS and tokens, and orders that are signed in a file.
 #[test]
 fn a_founded_fleet_revives_a_node_from_a_fleet_file() {
+    revive_from_a_fleet_file(false);
+}
+
+/// Y298. No machine of the fleet has heard of that node, so nothing may wait for it.
+#[test]
+fn so_it_does_while_another_machine_is_prepared_and_not_added() {
+    revive_from_a_fleet_file(true);
+}
+
+fn revive_from_a_fleet_file(prepares: bool) {
     let dir = tempfile::tempdir().unwrap();
     let quorate = |line: &str| {
         let settings = ["QUORATE_HOME=home", "QUORATE_CLUSTER=net/cluster.toml", BINARY];
@@ -67,6 +77,11 @@ fn a_founded_fleet_revives_a_node_from_a_fleet_file() {
     let open = || LocalCluster::open(BINARY.as_ref(), &machine).unwrap();
     let network = Network::of(open(), tempfile::tempdir().unwrap());
     network.heal();
+    if prepares {
+        let more = fleet_file("", 1).replace("127.0.0.1", "127.0.0.2");
+        fs::write(dir.path().join("more.toml"), more).unwrap();
+        quorate("cluster prepare --dir net more.toml");
+    }
     network.kill(0..3);
     (0..2).for_each(|id| network.cluster.start(id).unwrap());
 
