@@ -12,7 +12,7 @@ pub use remedy::Remedy;
 pub use stopping::Obstacle;
 pub use upgrade::Upgrade;
 
-use quorate_protocol::fleet::{Node, Regions, fatal_zones, has_enough_zones};
+use quorate_protocol::fleet::{Node, Regions, ShelfTerms, fatal_zones, has_enough_zones};
 use quorate_protocol::majority::{is_half_or_more, is_majority};
 use quorate_protocol::reply::{FleetView, NetworkView, NodeReport, ReplicaReport, ShardView};
 use quorate_protocol::{Millis, NodeId, ShardId};
@@ -28,6 +28,8 @@ pub struct Health {
     /// Every shard serves, and nothing below needs attention. So the fleet can lose any one node,
     /// unless it was founded with one replica of each shard, and any one zone if it has three.
     pub healthy: bool,
+    /// It is healthy, or would be but for history that no replica has. No wait and no order brings that back.
+    pub healthy_but_for_loss: bool,
     /// It was restored, and takes nothing new until proving is closed. A drill is healthy all the same.
     pub on_hold: bool,
     /// A write-off of every node that is down could be given now.
@@ -262,12 +264,18 @@ impl Health {
         let short = silent.filter(|(size, silent)| is_half_or_more(silent.len(), *size));
         let missing_witnesses = BTreeSet::from_iter(short.flat_map(|(_, silent)| silent));
         let mut blank = reporting(|it| it.blank);
-        let lost_disks = BTreeSet::from_iter(blank.iter().chain(&written_off)).len();
-        let mut lacks_disks = !blank.is_empty() && !are_most(size - lost_disks);
         let all_blank =
             BTreeSet::from_iter(all_reports.iter().filter(|it| it.blank).map(|it| it.node));
+        let lost_disks = &all_blank | &nodes.gone;
+        let is_intact = |it: &BTreeSet<_>| is_majority((it - &lost_disks).len(), it.len());
+        // Newcomers have had nothing to lose until some shard takes their roster up.
+        let mut replicas = all_reports.iter().flat_map(|it| &it.replicas);
+        let older_will_do = !older_rosters.is_empty()
+            && older_rosters.iter().all(is_intact)
+            && replicas.all(|it| it.roster_version < network.roster_version);
+        let mut lacks_disks = !blank.is_empty() && !is_intact(&nodes.roster) && !older_will_do;
         for roster in older_rosters.iter().filter(|it| !it.is_disjoint(&all_blank)) {
-            if is_majority((roster & &(&all_blank | &nodes.gone)).len(), roster.len()) {
+            if is_majority((roster & &lost_disks).len(), roster.len()) {
                 lacks_disks = true;
                 blank = Vec::from_iter(&BTreeSet::from_iter(blank) | &(roster & &all_blank));
             }
@@ -293,6 +301,7 @@ impl Health {
             level: reports.iter().map(|it| it.level).min().unwrap_or(0),
             upgrade: Upgrade::of(&reports),
             healthy: false,
+            healthy_but_for_loss: false,
             takes_orders: fleet.order_epoch.is_some() && !would_strand,
             roster_version: network.roster_version,
             retention_ms: network.retention_ms,
@@ -342,7 +351,7 @@ impl Health {
             &health.down,
             &health.catching_up,
             &health.damaged,
-            &health.history_at_risk,
+            &reporting(has_trouble_with_shelf),
             &health.disk_low,
             &health.not_in_roster,
             &health.unvouched,
@@ -351,11 +360,12 @@ impl Health {
             &health.stopping,
             &health.other_access,
         ];
-        health.healthy = ailing.iter().all(|nodes| nodes.is_empty())
+        health.healthy_but_for_loss = ailing.iter().all(|nodes| nodes.is_empty())
             && !health.few_witnesses
             && !health.bare_majority
             && health.fatal_zones.is_empty()
             && health.shards.iter().all(ShardHealth::is_sound);
+        health.healthy = health.healthy_but_for_loss && health.history_at_risk.is_empty();
         health
     }
 
@@ -363,6 +373,7 @@ impl Health {
     #[must_use]
     pub fn with_bad_authorities(mut self, faults: Vec<String>) -> Self {
         self.healthy &= faults.is_empty();
+        self.healthy_but_for_loss &= faults.is_empty();
         self.bad_authorities = faults;
         self
     }
@@ -378,6 +389,11 @@ impl Health {
     pub fn left_out_by(&self, named: &[NodeId]) -> Vec<NodeId> {
         let is_awaited = |it: &NodeId| !named.contains(it) && !self.excused.contains(it);
         self.down.iter().copied().filter(|it| self.orders_need_all && is_awaited(it)).collect()
+    }
+
+    /// Whether one revival could take the place of a write-off of `nodes`. It can name only those of the roster.
+    pub fn may_revive(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().all(|node| self.roster.contains(node))
     }
 
     pub(crate) fn is_removed(&self, node: NodeId) -> bool {
@@ -457,6 +473,10 @@ fn fatal_zones_of(network: &NetworkView) -> Vec<String> {
         shards.iter().map(|it| &it.replicas[..]).filter(|it| it.len() <= *replicas as usize);
     let fatal = fatal_zones(nodes, |node| written_off.contains(&node), settled);
     fatal.into_iter().map(String::from).collect()
+}
+
+fn has_trouble_with_shelf(report: &NodeReport) -> bool {
+    report.held_back.iter().any(|note| note.starts_with(ShelfTerms::NOTE))
 }
 
 fn with_other_access(reports: &[&NodeReport]) -> Vec<NodeId> {

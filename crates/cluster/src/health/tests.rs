@@ -452,6 +452,29 @@ fn lost_history_and_trouble_with_the_shelf_need_attention_and_slowness_does_not(
     for start in [NodeReport::LOSS, quorate_protocol::fleet::ShelfTerms::NOTE] {
         let health = noting(format!("{start}something"));
         assert_eq!((health.healthy, &health.history_at_risk[..]), (false, &[2][..]));
+        assert_eq!(health.healthy_but_for_loss, start == NodeReport::LOSS);
         assert_eq!(health.check_ready(&ALL), Ok(()));
     }
+}
+
+/// Z74. The shard waits for a founder, and the empty disks are those of newcomers.
+#[test]
+fn empty_disks_are_not_blamed_until_a_shard_has_taken_up_their_roster() {
+    for (roster_version, lacks_disks) in [(0, false), (1, true)] {
+        let health = health_after(|it| {
+            it.older_rosters = vec![OlderRoster { version: 0, nodes: vec![0, 1] }];
+            it.reports[2..].iter_mut().for_each(|it| it.blank = true);
+            for replica in it.reports.iter_mut().flat_map(|it| &mut it.replicas) {
+                *replica = ReplicaReport { roster_version, ..<_>::default() };
+            }
+        });
+        assert_eq!(health.lacks_disks, lacks_disks);
+    }
+}
+
+/// Y230.
+#[test]
+fn a_removed_node_cannot_be_revived() {
+    let health = health_after(|_| ());
+    assert!(health.may_revive(&[4]) && !health.may_revive(&[4, 5]));
 }

@@ -281,6 +281,8 @@ fn two_entries_with_no_good_copy_stop_no_backup_and_no_reader_once_every_disk_is
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
     (0..3).for_each(|node| replace_disk(&desk, node));
     while !desk.ok("quorate fleet status --timeout 60s").contains("no replica has entry") {}
+    desk.exits(6, "quorate fleet status --healthy --wait 120s", "only since it has lost history");
+    desk.ok("quorate fleet status --healthy --wait 120s --accept-loss");
 
     desk.exits(10, &format!("{BACK_UP} --json > summary.json"), "is incomplete");
     let summary: Value = serde_json::from_str(&desk.read("summary.json")).unwrap();

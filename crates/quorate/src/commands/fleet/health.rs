@@ -24,15 +24,19 @@ pub struct Args {
     /// Exit with code 6 unless the fleet is healthy, so that it can lose a node; --wait waits for that
     #[arg(long)]
     healthy: bool,
+    /// With --healthy, pass although history was lost, if nothing else ails the fleet
+    #[arg(long, requires = "healthy")]
+    accept_loss: bool,
     /// The cluster.toml that clients have, if it is not the fleet's first. A healthy fleet's receipts verify with it
     #[arg(long, value_name = "FILE")]
     clients: Option<PathBuf>,
 }
 
-pub async fn run(session: &Session, Args { wait, healthy, clients }: Args) -> Result<()> {
+pub async fn run(session: &Session, args: Args) -> Result<()> {
+    let Args { wait, healthy, accept_loss, clients } = args;
     let trust = clients.map(ClusterFile::load).transpose()?.map(|it| it.trust());
     let (client, started) = (session.client()?, Instant::now());
-    let will_do = |health: &Health| if healthy { health.healthy } else { health.serving };
+    let will_do = |it: &Health| if healthy { it.healthy_but_for_loss } else { it.serving };
     let shortfall = if healthy { "the fleet is not healthy" } else { "not every shard serves" };
     let progress = terminal::progress("asking every node", None);
     let health = loop {
@@ -54,11 +58,16 @@ pub async fn run(session: &Session, Args { wait, healthy, clients }: Args) -> Re
     drop(progress);
     let health = with_probes(session, health).await?;
     session.print(&health, || describe(&health))?;
-    if (healthy || wait.is_some()) && !will_do(&health) {
-        let code = quorate_api::exit_code(&Unknown::TimedOut.into());
-        return Err(Partly { code, summary: shortfall.into() }.into());
-    }
-    Ok(())
+    let summary = if (healthy || wait.is_some()) && !will_do(&health) {
+        shortfall
+    } else if healthy && !health.healthy && !accept_loss {
+        "the fleet is not healthy, but only since it has lost history, which no wait brings back; \
+         to go on without it, add --accept-loss"
+    } else {
+        return Ok(());
+    };
+    let code = quorate_api::exit_code(&Unknown::TimedOut.into());
+    Err(Partly { code, summary: summary.into() }.into())
 }
 
 /// Counts the awaited nodes that answer this machine as running.
@@ -212,11 +221,15 @@ pub(super) fn describe(health: &Health) -> String {
     let awaited = Vec::from_iter(health.awaited());
     if health.takes_orders && !awaited.is_empty() {
         let nodes = ranges(&awaited);
-        text += &format!(
-            "  if they are gone for good, put new machines in their places: `quorate cluster revive --dir DIR {nodes}`\n"
-        );
-        text +=
-            &format!("    or else, to go on without them, run `quorate fleet write-off {nodes}`\n");
+        text += &match health.may_revive(&awaited) {
+            true => format!(
+                "  if they are gone for good, put new machines in their places: `quorate cluster revive --dir DIR {nodes}`\n    \
+                 or else, to go on without them, run `quorate fleet write-off {nodes}`\n"
+            ),
+            false => format!(
+                "  if they are gone for good, run `quorate fleet write-off {nodes}`; a removed node cannot be revived\n"
+            ),
+        };
     } else if !awaited.is_empty() && health.mute.is_empty() && health.later.is_empty() {
         text += "  no write-off can be given until most nodes answer with their disks; start all that you can\n";
     }

@@ -121,9 +121,12 @@ async fn draft(
                     waiting.to_lowercase()
                 ))
             );
+            let revival = health.may_revive(nodes).then(|| {
+                format!("If you have new machines, this loses less: `quorate cluster revive --dir DIR {list}`\n")
+            });
             let warning = format!(
-                "{waiting} wait for {named}. A write-off is final, so sign it only if no such machine will run again.\n\
-                 If you have new machines, this loses less: `quorate cluster revive --dir DIR {list}`\n{}",
+                "{waiting} wait for {named}. A write-off is final, so sign it only if no such machine will run again.\n{}{}",
+                revival.unwrap_or_default(),
                 write_off_warning(&view.network, nodes)
             );
             Some((fleet.write_off(view, nodes.iter().copied().collect()).await?, warning))
