@@ -156,7 +156,7 @@ fn survey_if_due(host: &mut Host, cap: usize) {
 pub(super) fn handle_survey(host: &mut Host, reached: &Statuses) {
     host.fleet.excuses.roll.survey = None;
     // A leader that is cut off misses everyone. And no order may rest on a node that sweeps will not hear.
-    if !holdings::are_confirmed(host, reached) {
+    if !holdings::are_confirmed(host, reached, None) {
         return;
     }
     let heard =

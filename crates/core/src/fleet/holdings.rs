@@ -4,10 +4,11 @@
 //! survey in which most of the roster have stored just the orders that this node holds. So it outlasts any
 //! minority of the disks, and whoever judges the next order knows of it.
 
-use super::{Statuses, excuses};
+use super::{Statuses, excuses, roster_changes};
 use crate::host::Host;
 use quorate_protocol::fleet::{Node, Roster};
 use quorate_protocol::majority::is_majority;
+use quorate_witness::Ceiling;
 use serde::{Deserialize, Serialize};
 
 /// Sums up a set of detached orders.
@@ -60,13 +61,14 @@ pub(super) fn lag(host: &Host, reached: &Statuses) -> Option<String> {
 
 /// Whether a step of a [turn](super::turns) may rest on this node's orders.
 ///
-/// A blank node may have forgotten an intent, so it does not count. While the roster changes, the old one
+/// A node that has lost its disk may have forgotten an intent, so it does not count. While the roster changes, the old one
 /// must agree too, since a majority of the new one need not share a node with it.
-pub(super) fn are_confirmed(host: &Host, reached: &Statuses) -> bool {
+pub(super) fn are_confirmed(host: &Host, reached: &Statuses, ceiling: Option<&Ceiling>) -> bool {
+    let lost = roster_changes::lost_disks(host, reached, ceiling);
     let (own, witness) = (Stored::All(Holdings::of(host)), &host.witness);
     let holds = |node: &&Node| {
         let status = reached.get(&node.id).filter(|_| !witness.written_off().contains(&node.id));
-        status.is_some_and(|it| it.stored == own && !it.report.blank)
+        status.is_some_and(|it| it.stored == own && !lost.contains(&node.id))
     };
     let agrees = |roster: &Roster| {
         is_majority(roster.nodes().iter().filter(holds).count(), roster.nodes().len())

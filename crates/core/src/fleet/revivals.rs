@@ -7,12 +7,14 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::majority::is_half_or_more;
 use quorate_protocol::{Failure, NodeId, Refusal};
+use quorate_witness::Ceiling;
 
 pub(super) fn check(
     host: &Host,
     nodes: &[Node],
     replaces: &[PublicKey],
     reached: &Statuses,
+    ceiling: Option<&Ceiling>,
 ) -> Result<(), Failure> {
     let (roster, gone) = (host.witness.roster(), host.witness.written_off());
     for (new @ Node { id, .. }, key) in nodes.iter().zip(replaces) {
@@ -28,10 +30,11 @@ pub(super) fn check(
         };
         return Err(Refusal::order(format!("node {id} cannot be revived: {flaw}")).into());
     }
+    let blank = roster_changes::lost_disks(host, reached, ceiling);
     let is_lost = |node: &&Node| {
         nodes.iter().any(|it| it.id == node.id)
             || gone.contains(&node.id)
-            || reached.get(&node.id).is_some_and(|it| it.report.blank)
+            || blank.contains(&node.id)
     };
     if is_half_or_more(roster.nodes().iter().filter(is_lost).count(), roster.nodes().len()) {
         let reason = "half the fleet or more would have lost its disks, and with them perhaps a \

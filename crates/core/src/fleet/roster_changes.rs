@@ -3,6 +3,7 @@
 //! So the node where a change enters surveys the fleet before it passes the order on. The shard cannot
 //! judge that, since it replays its orders. Newcomers are not heard until they are admitted, so here
 //! they count as up, and shards keep their old witnesses until a survey has reached most of the new.
+//! Blank nodes are not among those, since a power cut would then leave neither roster to rely on.
 
 use super::{Statuses, holdings, older_rosters, turns, vouching};
 use crate::host::{Caller, Host, Origin, Pending};
@@ -13,6 +14,8 @@ use quorate_protocol::fleet::{
 use quorate_protocol::majority::is_half_or_more;
 use quorate_protocol::reply::OlderRoster;
 use quorate_protocol::{Failure, NodeId, Refusal, Request, Unknown};
+use quorate_witness::Ceiling;
+use std::collections::BTreeSet;
 
 /// In a smaller roster no key could ever be replaced, if the others had to be a majority.
 const LEAST_NODES_TO_SPARE_ONE: usize = 3;
@@ -44,6 +47,25 @@ pub(super) fn pass_on(host: &mut Host, pending: Pending, reached: &Statuses) {
 
 pub(super) fn has_majority(roster: &Roster, reached: &Statuses) -> bool {
     !are_half(roster, |node| !reached.contains_key(&node))
+}
+
+/// Whether shards may take this roster for their witnesses.
+pub(super) fn can_witness(roster: &Roster, reached: &Statuses) -> bool {
+    !are_half(roster, |node| reached.get(&node).is_none_or(|it| it.report.blank))
+}
+
+/// The blank nodes that may have lost something. That leaves out newcomers whose roster has yet to witness the fleet
+/// committee, if a `ceiling` from after the survey shows that.
+pub(super) fn lost_disks(
+    host: &Host,
+    reached: &Statuses,
+    ceiling: Option<&Ceiling>,
+) -> BTreeSet<NodeId> {
+    let blank = reached.iter().filter(|(_, it)| it.report.blank).map(|(node, _)| *node);
+    let witnesses = host.witness.accepted(host.fleet_shard).witnesses();
+    let is_taken_up = witnesses == host.witness.roster().version();
+    let roster = ceiling.filter(|_| !is_taken_up).and_then(|_| host.witness.roster_at(witnesses));
+    blank.filter(|node| roster.as_ref().is_none_or(|it| *node < it.next_id())).collect()
 }
 
 pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> {

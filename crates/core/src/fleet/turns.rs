@@ -25,6 +25,7 @@
 use super::{Statuses, holdings};
 use crate::host::Host;
 use quorate_protocol::fleet::{Order, SignedOrder};
+use quorate_witness::Ceiling;
 use rand::Rng;
 
 /// How long a turn is left to the node that began it.
@@ -90,11 +91,13 @@ pub(super) fn hindrance(host: &Host) -> Option<String> {
 }
 
 /// Takes the next step of a turn that is under way, if this survey confirms the node's orders.
-pub(super) fn advance(host: &mut Host, reached: &Statuses) {
+pub(super) fn advance(host: &mut Host, reached: &Statuses, ceiling: Option<&Ceiling>) {
     // To give up the nodes of one timeline would choose the other.
     let has_forked = reached.values().any(|it| !it.report.branches.is_empty());
     let step = Turn::of(host.witness.orders()).step();
-    if let Some(next) = step.filter(|_| !has_forked && holdings::are_confirmed(host, reached)) {
+    if let Some(next) =
+        step.filter(|_| !has_forked && holdings::are_confirmed(host, reached, ceiling))
+    {
         if !next.order.gives_up().is_empty() {
             tracing::warn!(order = ?next.order, "the fleet committee has given an order");
         }

@@ -218,7 +218,9 @@ impl History for Stored<'_> {
         // As a leader it would keep every open with a reference waiting. But a low disk has no room
         // for an index until a leader lets history expire.
         let awaits_index = self.disk.store.is_indexing(self.group.id()) && !self.disk.is_low;
-        self.disk.has_history(self.group) && !awaits_index
+        let counts =
+            self.disk.blank_but_for.as_ref().is_none_or(|it| it.contains(&self.group.shard));
+        self.disk.has_history(self.group) && !awaits_index && counts
     }
 
     fn entries(&self, indexes: RangeInclusive<Index>, max_bytes: usize) -> io::Result<Vec<Entry>> {

@@ -2,6 +2,7 @@
 
 use crate::backup::{RESTORED, Stopper, UNPINNED, approve, remove_carol};
 use crate::desk::treasury;
+use std::time::{Duration, Instant};
 
 const ADD_ONE: &str = "4 nodes left for 5 replicas; `quorate fleet add` 1 more, and then remove";
 
@@ -76,7 +77,6 @@ fn no_removal_leaves_half_of_the_roster_written_off() {
 }
 
 #[test]
-#[should_panic(expected = "open bug Z74")]
 fn a_power_cut_after_a_growth_stops_no_shard_although_the_new_disks_have_no_mark() {
     let desk = crate::desk::Desk::with_cluster("--nodes 3 --shards 2 --threads 1", &["alice"]);
     desk.ok("quorate cluster prepare --dir net --nodes 4 && rm net/nodes/[3-6]/data/new");
@@ -87,6 +87,33 @@ fn a_power_cut_after_a_growth_stops_no_shard_although_the_new_disks_have_no_mark
         desk.ok(&format!("kill -KILL {pid}"));
     }
     desk.ok("quorate cluster down --dir net && quorate cluster start --dir net");
-    let (code, status) = desk.run("quorate fleet status --wait 15s");
-    assert_eq!(code, 0, "open bug Z74: {status}");
+    desk.ok("quorate fleet status --healthy --wait 120s");
+}
+
+/// Y230. The removed node still holds a shard, and only a node of the roster can be revived.
+#[test]
+fn the_status_advises_no_revival_of_a_removed_node() {
+    let desk = treasury("--nodes 7 --replicas 3 --shards 1 --threads 1");
+    let dead = desk.json("quorate fleet status")["shards"][0]["replicas"][2].as_u64().unwrap();
+    desk.cluster().kill(dead as u32).unwrap();
+    desk.json(&format!("quorate fleet remove {dead} -k net/fleet/operator.key --timeout 60s"));
+    desk.ok("quorate cluster down --dir net");
+    let living = Vec::from_iter((0..7).filter(|it| *it != dead).map(|it| it.to_string()));
+    desk.ok(&format!("quorate cluster start --dir net {}", living.join(" ")));
+    let (advice, began) = (format!("`quorate fleet write-off {dead}`"), Instant::now());
+    let status = loop {
+        let status = desk.run("sleep 0.2; quorate fleet status").1;
+        // The shard may have left that node before the fleet stopped.
+        if status.contains(&advice) || status.starts_with("healthy") {
+            break status;
+        }
+        assert!(began.elapsed() < Duration::from_secs(120), "{status}");
+    };
+    assert!(!status.contains("cluster revive"), "{status}");
+    if status.contains(&advice) {
+        desk.json(&format!(
+            "quorate fleet write-off {dead} -k net/fleet/operator.key --timeout 60s"
+        ));
+    }
+    desk.ok("quorate fleet status --healthy --wait 120s");
 }
