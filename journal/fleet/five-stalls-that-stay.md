@@ -12,4 +12,6 @@ Each costs only time, has a test that is expected to fail, and is in the [known 
 | [M86](../storage/bugs/m86-a-power-cut-left-a-damaged-entry-uncommitted.md) | A new answer between peers, that a sound log ends before an index. The closed replica must learn its voters from the log before the damage, and gather that answer from every one | An acknowledged entry could be cut |
 | [M63](../storage/bugs/m63-votes-used-up-the-last-room.md#old-checkpoints-make-room) | A checkpoint that archives only a part of the ended decisions. All replicas must cut at the same place, so it is a replicated command behind a level | Replicas' checkpoints could differ |
 
+M128 has since been mended by a simpler rule, and the cure of M94 was tried and failed. Their files have both.
+
 [J27](bugs/j27-a-successor-with-checkpoints-to-store.md) was on the same list, and the work on the shelf mended most of it.

@@ -35,6 +35,14 @@ From the order on, a report could wait for most of the new roster or for every f
 So a fleet whose newcomers never start would stop with one dead founder. No protocol serves both cases: if three founders may go on alone, and so may the other two with the newcomers, then a partition lets both.
 The present choice is kept, since it gives five nodes that run the tolerance of five. The other was not built.
 
+**The other protocol, read again for 0.11.0.** It was not built then either, since it would not end the bug.
+
+- Five of eleven are a minority too. If all five founders are lost before a newcomer has started, no disk is left that has anything, under any protocol. So a growth can add to what a fleet may lose only once its newcomers have stored the ledgers.
+- With three lost, the order itself may have passed on those three alone. The survivors then know of no growth, and refuse the newcomers. So the order too would have to wait for every founder, and a fleet with one node down could not grow.
+- Three founders are also most of every shard's replicas, so the decisions' promise is past its bounds in any case.
+
+The manual now says from when the new nodes count. The stalls of a growth that lose nothing are mended with [Z74](z74-a-power-cut-after-a-growth.md).
+
 **What changed.** The status and `cluster revive` name the cause, and a restore as the way out. The manual advises a backup before a growth.
 
 **Test.** `founders_that_were_lost_in_a_growth_can_be_revived` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** The leader keeps choosing those nodes as relays, since it hears them. Only a later try starts from another node.
 
-**A cure that was not tried.** A node could trust a relay only by its answers, and not by its calls.
+**A cure that failed.** A peer that had been pinged was cleared only by a pong, a report or its start, and its calls only had it pinged again. The slowest rotation fell to 2,044 ms, where the test allows 2,000. But a shard of three with a link cut one way then had no leader after 30 s, in `an_election_by_all_gets_round_a_broken_link_at_a_replica_that_kept_running`. We did not trace that. The host's routes use the same suspicions, so a second try should keep those apart from the relay's.
 
 **Test.** `cuts::it_does_so_before_a_request_times_out` is expected to fail.

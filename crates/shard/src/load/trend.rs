@@ -101,3 +101,17 @@ fn a_spell_counts_against_a_leader_once_it_has_lasted_and_against_an_heir_long_a
     assert_eq!(after(5000, 5), [5, 35]);
     assert_eq!(after(25_000, 5), [5, 5]);
 }
+
+/// Y234. These are the readings of a real leader with little to do, which was stopped for 90 ms of every 100.
+#[test]
+fn a_loop_that_sleeps_through_a_part_of_each_stall_seems_starved_throughout() {
+    let seems_starved = |readings: &[u8]| {
+        let mut trend = Trend::default();
+        (1..).zip(readings).all(|(nth, waiting)| {
+            trend.note(100 * nth, Load::new(2, *waiting));
+            trend.may_be_starved(Load::new(2, *waiting), 5)
+        })
+    };
+    assert!(seems_starved(&[83, 58, 58, 73, 73, 74, 69, 93, 50, 64, 64, 58, 63, 63, 76, 92]));
+    assert!(!seems_starved(&[60; 16]) && !seems_starved(&[93, 30]));
+}

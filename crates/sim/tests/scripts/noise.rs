@@ -112,15 +112,3 @@ fn a_leader_with_little_to_do_sits_out_a_stall_on_a_quiet_fleet_but_not_a_starva
     assert_eq!(fleet.elections_in(3000, 10, |_| 0..=5), 0);
     assert_eq!(fleet.elections_in(3000, 10, starving), 1);
 }
-
-/// Y234. A real leader with 200 decisions a second, which is stopped for 90 ms of every 100, has these readings.
-#[test]
-fn it_knows_that_it_starves_although_it_sleeps_through_a_part_of_each_stall() {
-    let mut fleet = Fleet::new();
-    let leader = fleet.script.replicas(0)[0];
-    let usual = |_| 5..=15;
-    let starving = |id| if id == leader { 58..=95 } else { usual(id) };
-    assert_eq!(fleet.elections_in(3000, 2, usual), 0);
-    fleet.elections_in(2800, 2, starving);
-    assert!(!fleet.leads(leader));
-}
