@@ -181,14 +181,21 @@ impl<H: Host> Section<'_, H> {
         documents: &mut Policies,
     ) -> Result<bool> {
         let counts = loop {
-            match voucher.check(chain, |it| documents.get(it).cloned()) {
+            let document = |it| documents.get(it).cloned();
+            let verdict = match voucher.check(chain, document) {
+                // A verifier must still be able to tell that the key was a gate's.
+                Err(VoucherError::Revoked) => {
+                    voucher.check_for_audit(chain, document).map(|()| false)
+                }
+                verdict => verdict.map(|()| true),
+            };
+            match verdict {
                 Err(VoucherError::Lacks(hash)) => {
                     let policy = self.host.policy(hash).await?;
                     self.add(&Entry::Policy(policy.text().into()))?;
                     documents.add(policy);
                 }
-                Ok(()) => break true,
-                Err(VoucherError::Revoked) => break false,
+                Ok(counts) => break counts,
                 Err(why) => return Err(unverified(why)),
             }
         };

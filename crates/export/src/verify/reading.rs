@@ -276,8 +276,12 @@ impl<'a> Verifier<'a> {
             .find(|it| it.genesis == voucher.genesis)
             .ok_or_else(stranger)?;
         let chain = Vec::from_iter(findings.chain.links.iter().map(|it| &**it.epoch()));
+        // An export has only the documents that its own chain needs, and an earlier file may have had a longer one.
+        let own = self.section.last.as_ref().filter(|it| it.genesis() == voucher.genesis);
+        let own = &chain[..own.map_or(chain.len(), |it| it.number() as usize)];
         loop {
-            match voucher.check_for_audit(&chain, |it| self.policies.get(it).cloned()) {
+            let check = |chain| voucher.check_for_audit(chain, |it| self.policies.get(it).cloned());
+            match check(own).or_else(|_| check(&chain)) {
                 Ok(()) => break,
                 Err(why @ VoucherError::Lacks(hash)) => {
                     let lack = || unverified(format!("{why}; pass --policies FOLDER"));

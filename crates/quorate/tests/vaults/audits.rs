@@ -134,3 +134,29 @@ fn a_voucher_by_a_revoked_key_counts_in_no_order_of_the_files_and_the_next_expor
     // This machine's pin knows of the revocation.
     rig.desk.exits(0, "quorate verify jan.jsonl", unvouched);
 }
+
+/// Once another rule ends with one member, it takes the policy to tell who is the gate.
+#[test]
+fn each_export_has_the_policy_that_its_vouchers_need_in_any_order_of_the_files() {
+    let mut rig = Rig::new(1, "");
+    rig.start_relay("--confirmations 1");
+    rig.open("w-1", "1 ETH");
+    rig.await_status("w-1", "is paid by");
+    let export = |rig: &Rig, options: &str| {
+        rig.desk.ok(&format!("quorate audit export v0 --relay {} {options}", rig.relay_url()))
+    };
+    let verify = |rig: &Rig, files: &str| {
+        let stranger = "QUORATE_HOME=stranger QUORATE_CLUSTER=net/cluster.toml";
+        rig.desk.ok(&format!("rm -rf stranger; {stranger} quorate verify {files}"))
+    };
+    export(&rig, "--out jan.jsonl");
+    rig.desk.json("quorate rotation propose v0 --rule 'notes=1 of ann' --policies . --approve");
+    rig.desk.json("quorate committee history v0 --out later.json");
+    verify(&rig, "later.json jan.jsonl");
+
+    // The gate has yet to start with its new key.
+    rig.replace_gates_key("--revoke");
+    export(&rig, "--out all.jsonl");
+    assert!(rig.desk.read("all.jsonl").contains("\n{\"voucher\":"));
+    verify(&rig, "all.jsonl");
+}
