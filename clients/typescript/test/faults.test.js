@@ -313,6 +313,13 @@ test("an owed approval of a lost committee is a gap, and stops no other", async 
     if (held.length > 0) break;
   }
   script(`/${late.name}/chain`, failure("refused", "no_such_committee"));
+  const onOutage = (why) => assert.doesNotMatch(why.message, /it is there/, "it was made up");
+  await assert.rejects((await client.feed({ pinned, after, onOutage })).next(), /it was made up/);
+
+  // The nodes have no committee of this name, just as after a loss.
+  pinned.lost = late.genesis;
+  for (const shard in after) after[shard] = after[shard].replace(` ${late.name},`, " lost,");
+  delete pinned[late.name];
   await approved(vault, "due", alice, bob);
   const strict = await client.feed({ pinned, after });
   await assert.rejects(strict.next(), /may be missing \(loss\)/);

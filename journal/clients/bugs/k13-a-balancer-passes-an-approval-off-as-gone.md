@@ -20,4 +20,4 @@
 
 **What is left.** A relay can make a proof look like a newer release's to Python or TypeScript, which then name it as `unrecognized` beside a gap. It can also have a rejection or an expiry told as a gap.
 
-**Tests.** `a_balancer_cannot_pass_an_approval_off_as_gone` and `a_balancer_cannot_pass_an_approval_that_is_owed_off_as_gone` in [`attestations.rs`](../../../crates/quorate/tests/users/attestations.rs), on real processes.
+**Tests.** `a_balancer_cannot_pass_an_approval_off_as_gone` and `a_balancer_cannot_pass_an_approval_that_is_owed_off_as_gone` in [`attestations.rs`](../../../crates/quorate/tests/users/attestations.rs), on real processes. TypeScript's test of a lost committee had made up the refusal in a proxy. It now demands that this is no gap, and then owes a committee that the nodes really lack.
