@@ -24,8 +24,10 @@
 A change of membership at or after the damage needs a majority of the old voters first, so the same answers rule it out.
 
 **Tests.** They are in [`needless.rs`](../../../crates/sim/tests/repair/needless.rs). The first was expected to fail. `no_acknowledged_entry_is_dropped_however_many_replicas_are_closed` draws 120 fleets, with the moment of the power cut, the damaged copies and a minority of wiped disks. It fails under the planted bug `closed-replica-cuts-on-some-voters-word`.
-Another cuts the power again around the cut. No test has a joint membership, a damaged change of membership or a full disk.
+Another cuts the power again around the cut. `so_is_a_step_of_a_move` damages each change of membership in turn, also on a nearly full disk.
+
+On three real processes under load, the shard had waited for its operator. With the fix it took a new decision 3 s after the start, in one run.
 
 **Cost.** Two messages are new. A closed replica sends one to each member after each failed round, about every two seconds, whatever the fleet's size. It reads its log since the checkpoint once more. By calculation, the shard waits about 2 s and a few round trips.
 
-**What is left.** If two replicas have the entry and both copies are damaged, each keeps the other waiting for an operator.
+**What is left.** If two replicas have the entry and both copies are damaged, each keeps the other waiting for an operator. A test of that is expected to fail.

@@ -39,7 +39,7 @@ Either that member's log begins after this one's end, so that a sound replica wo
 
 To prove the log from a pack would have kept the replica's own copy, but its leader would then replace that anyway.
 
-**Test.** `so_does_one_that_has_lost_the_checksums_too` was expected to fail. It was not run on real processes, and no test has the case of the quorum or of the expired entry.
+**Test.** `so_does_one_that_has_lost_the_checksums_too` was expected to fail. [`needless.rs`](../../../crates/sim/tests/repair/needless.rs) has the cases of the quorum and of the expired entry. None was run on real processes.
 
 **Cost.** The replica copies its history again, and the old store stays aside.
 

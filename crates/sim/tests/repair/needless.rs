@@ -1,9 +1,9 @@
 //! M86: a closed replica drops a damaged entry on its members' claims, and never one that was stable.
 
 use crate::script::Script;
-use crate::{ALL, Aged};
+use crate::{ALL, Aged, last_index, open_copy};
 use quorate_protocol::{NodeId, Request};
-use quorate_sim::Scenario;
+use quorate_sim::{Lane, Scenario};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 impl Aged {
@@ -135,4 +135,121 @@ fn no_acknowledged_entry_is_dropped_however_many_replicas_are_closed() {
 
 fn has_copy_aside(aged: &mut Aged, nodes: &[NodeId]) -> bool {
     nodes.iter().any(|it| aged.disk(*it).files().iter().any(|(path, _)| path.contains(".aside")))
+}
+
+/// The election would drop it, but each has the other's claim against it.
+#[test]
+#[should_panic(expected = "open bug M86: ")]
+fn an_entry_that_two_of_five_alone_have_logged_is_dropped_if_both_copies_are_damaged() {
+    let mut aged = young(5, 1);
+    let pair = aged.script.replicas(0)[..2].to_vec();
+    let (open, _) = aged.script.decision(pair[0]);
+    let Request::Open(signed) = open.clone() else { panic!() };
+    aged.script.send_to_be_logged(pair[0], &[open], 0);
+    aged.script.world.isolate(&pair);
+    aged.script.world.sleep(100);
+    aged.script.cut_power(&ALL);
+    aged.script.world.cuts.clear();
+    pair.iter().for_each(|node| aged.spoil(*node, "log", signed.signature.bare()));
+    aged.script.start(&ALL);
+    aged.script.world.sleep(30_000);
+    let is_mended = aged.is_ready(pair[0]);
+    pair.iter().filter(|_| !is_mended).for_each(|node| aged.give_up_log(*node));
+    aged.assert_all_reads();
+    assert!(is_mended, "open bug M86: the shard waited for an operator");
+}
+
+/// The power fails just after a step of a move, which the leader may be alone in having logged. Its last entry is
+/// then damaged, and its disk may be nearly full.
+#[test]
+fn so_is_a_step_of_a_move() {
+    let mut dropped = [0; 3];
+    for seed in 0..60 {
+        let scenario = Scenario { has_one_zone: true, ..Scenario::calm(4, 3, 1) };
+        let mut aged = Aged { script: Script::seeded(scenario, seed), approved: Vec::new() };
+        aged.decide();
+        let (replicas, all) = (aged.script.replicas(0), aged.script.others(&[]));
+        let (leader, step) = (replicas[0], seed as usize % 3);
+        let version = |aged: &Aged| {
+            aged.script.world.replica(leader, 0).unwrap().membership().unwrap().version
+        };
+        let (goal, deadline) =
+            (version(&aged) + 1 + step as u64, aged.script.world.now() + 120_000);
+        aged.script.cut_power(&replicas[2..]);
+        while version(&aged) < goal {
+            assert!(aged.script.world.now() < deadline, "seed {seed}: the shard never moved");
+            aged.script.world.sleep(1);
+        }
+        if seed % 4 > 0 {
+            aged.script.cut_power(&aged.script.others(&[leader, replicas[2]]));
+        }
+        aged.script.world.sleep(20);
+        aged.script.cut_power(&all);
+        aged.script.world.drop_frames();
+        let store = open_copy(&aged.disk(leader), "log");
+        aged.spoil(leader, "log", &store.entry(0, store.last_index(0)).unwrap());
+        if seed % 5 == 0 {
+            let disk = aged.disk(leader);
+            disk.set_capacity(disk.used_bytes() + (64 << 10));
+        }
+        aged.script.start(&all);
+        aged.script.world.sleep(30_000);
+        assert!(aged.script.world.replica(leader, 0).is_some(), "seed {seed}");
+        dropped[step] += usize::from(has_copy_aside(&mut aged, &[leader]));
+        aged.disk(leader).set_capacity(u64::MAX);
+        aged.assert_all_reads();
+        aged.decide();
+    }
+    assert!(dropped.iter().all(|it| *it > 0), "{dropped:?}");
+}
+
+#[test]
+fn a_damaged_entry_that_has_expired_while_its_replica_was_down_is_dropped() {
+    let mut scenario = Scenario { retention_ms: Some(10_000), ..Scenario::calm(5, 5, 1) };
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
+    aged.script.world.machine(4).slow_lanes_ms.insert(Lane::Background, 60_000);
+    aged.decide();
+    aged.script.world.sleep(100);
+    let store = open_copy(&aged.disk(4), "log");
+    aged.script.world.sleep(3000);
+    aged.script.cut_power(&[4]);
+    aged.script.world.machine(4).slow_lanes_ms.clear();
+    aged.spoil(4, "log", &store.entry(0, store.last_index(0)).unwrap());
+    aged.script.world.sleep(60_000);
+    aged.decide();
+    aged.script.start(&[4]);
+    aged.script.world.sleep(20_000);
+    assert!(aged.is_ready(4) && has_copy_aside(&mut aged, &[4]));
+    aged.assert_all_reads();
+}
+
+/// Its checkpoints were behind, so the others still keep the end of its log, and it may count for those entries.
+#[test]
+fn a_replica_drops_entries_that_are_still_kept_only_if_a_quorum_without_it_has_them() {
+    let mut scenario = Scenario { retention_ms: Some(20_000), ..Scenario::calm(5, 5, 1) };
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
+    aged.script.world.machine(4).slow_lanes_ms.insert(Lane::Background, 600_000);
+    aged.decide();
+    let store = open_copy(&aged.disk(4), "log");
+    aged.script.world.sleep(40_000);
+    aged.decide();
+    aged.script.cut_power(&[4]);
+    aged.script.world.machine(4).slow_lanes_ms.clear();
+    let end = last_index(&aged.disk(4), "log");
+    aged.spoil(4, "log", &store.entry(0, store.last_index(0) - 1).unwrap());
+    aged.decide();
+    aged.script.world.sleep(1000);
+    let until = aged.script.world.now() + 8000;
+    aged.script.world.stalls.extend([2, 3].map(|node| ((node, 4), until)));
+    aged.script.start(&[4]);
+    aged.script.world.sleep(8000);
+    assert!(!has_copy_aside(&mut aged, &[4]));
+    aged.script.world.sleep(8000);
+    assert!(open_copy(&aged.disk(0), "log").first_index(0) < end);
+    assert!(has_copy_aside(&mut aged, &[4]));
+    aged.script.world.sleep(10_000);
+    assert!(aged.is_ready(4));
+    aged.assert_all_reads();
 }
