@@ -8,6 +8,7 @@ use crate::own_disk::{self, KEEP_THE_LIST};
 use anyhow::{Result, ensure};
 use quorate_core::directory::{Listed, Verdict, judge};
 use serde_json::json;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 /// Prints the verdict that the node's next start would reach, and fails if the directory does not count.
@@ -38,13 +39,13 @@ pub fn run(config_file: &Path, dir: Option<PathBuf>, as_json: bool) -> Result<()
             "reason": reason(verdict),
             "next_step": next_step(verdict),
         });
-        println!("{report:#}");
+        _ = writeln!(io::stdout(), "{report:#}");
     } else {
         let held = if held.is_empty() { "no token".into() } else { held.join(" and ") };
-        println!("{}: {}", code(verdict), reason(verdict));
-        println!("  {} holds {held}", dir.display());
-        println!("  {} names {}", list.display(), named.unwrap_or("no token"));
-        println!("Next step: {}", next_step(verdict));
+        _ = writeln!(io::stdout(), "{}: {}", code(verdict), reason(verdict));
+        _ = writeln!(io::stdout(), "  {} holds {held}", dir.display());
+        _ = writeln!(io::stdout(), "  {} names {}", list.display(), named.unwrap_or("no token"));
+        _ = writeln!(io::stdout(), "Next step: {}", next_step(verdict));
     }
     ensure!(verdict.counts(), "{} does not count as the disk of node {id}", dir.display());
     Ok(())
