@@ -31,11 +31,28 @@ An allocation that a signal interrupts is now repeated too. We only read that on
 | Wait until the free space does not fall at all | The node's own small writes could put a large checkpoint off for an hour |
 | **Wait until it no longer falls fast** | Chosen |
 
-**Test.** `a_program_that_writes_until_the_disk_is_full_gets_none_of_the_room` in the node's `ballast.rs`.
-
 **Cost.** A disk that is full to the last byte takes no writes for 2 s more.
 
-**Left.** A program still wins if it goes on after its error, stands still for 2 s within the last megabytes, or writes under 0.5 MiB a second with the default reserve.
+## Only the node's own writes get the room
+
+A program still won if it went on after its error, stood still for 2 s within the last megabytes, or wrote under 0.5 MiB a second. And a disk that never had 2.5 times its reserve free held no room at all, so a checkpoint might not fit there (K67, K110).
+
+**Cause.** Room that is given back is anyone's, and no wait can tell whether another program has finished.
+
+**Fix.** The node no longer gives the room back, so the wait is gone. The stores count it as free. A write that finds the disk full deletes spare files until it fits, and what it leaves is held again at once. Since holding now costs the node nothing, it holds the room whenever more than the headroom is free.
+One file of the sixteen is given back for good when the disk fills, for the token and the list of peers.
+
+| Option, by reading | Why not |
+|---|---|
+| Give the room back in parts, with growing waits | A program that goes on writing gets each part |
+| One file that shrinks | Its length must stay zero, so that copies do not grow, and ext4 has not always punched holes past a file's end |
+
+**Tests.** `so_they_do_beside_a_program_that_goes_on_taking_whatever_is_free` fills three real disks twice a second, and the expired history must still go. In one run of such a script, the build from before had freed nothing after 90 s. This one had after 41 s, and held all its room again. Both ran on tmpfs, and no other file system was tried.
+The node's `ballast.rs` has three more. The test of a start beside a full disk used to wait until the room was given back. It now deletes that room itself, which leaves the same disk.
+
+**Cost.** On a disk that is full to the last byte, each write that needs a new block also deletes and allocates a file. We did not time that. A nearly full disk has up to 16 MiB, and its checkpoints' room, less for other programs.
+
+**Left.** A program that retries without any pause can win the moment between the deletion and the write, a file at a time.
 
 ## The tests asserted a speed
 

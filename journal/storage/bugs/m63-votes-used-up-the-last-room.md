@@ -31,7 +31,7 @@ Below that level a leader takes a low follower to be like itself.
 
 ## Old checkpoints make room
 
-The node's spare room [grows with its checkpoints](m88-a-checkpoint-waited-for-held-room.md). But a node holds none on a disk that never had 2.5 times its reserve free, and the simulator's hold none.
+The node's spare room [grows with its checkpoints](m88-a-checkpoint-waited-for-held-room.md). But a node then held none on a disk that never had 2.5 times its reserve free, and the simulator's hold none.
 With 8,000 open decisions, the checkpoint that would free the log did not fit there, while older ones that were past the retention kept their room.
 
 **Fix.** A replica whose next checkpoint does not fit drops its older ones, one in each tick, but for the oldest and the newest. It waits until even the newest is past the retention, and drops none that a trim could now make the base. So it gives up nothing that could free the log without another checkpoint.

@@ -12,6 +12,6 @@ While anything is open, a checkpoint leaves room for a whole second one, and not
 
 **What failed.** At first every checkpoint had that small margin. The tester's scripts passed, but the simulator's disks stayed full.
 
-**Tests.** `full_disks::disks_that_are_just_above_their_headroom_take_the_small_checkpoint_that_frees_them`, and `it_grows_with_the_checkpoints_and_is_given_back_once_they_do_not_fit` in the node's `ballast.rs`.
+**Tests.** `full_disks::disks_that_are_just_above_their_headroom_take_the_small_checkpoint_that_frees_them`, and `a_disk_that_is_already_low_holds_room_for_its_checkpoints` in the node's `ballast.rs`.
 
 **Cost.** A node holds about twice its checkpoints more of its disk, at their largest since it last gave that back.

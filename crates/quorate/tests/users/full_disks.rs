@@ -16,7 +16,7 @@ done
 quorate cluster up --dir net
 fill() { cat /dev/zero >> net/nodes/$1/data/filler 2> /dev/null || true; }
 for node in net/nodes/*; do
-    until [ "$(du -k $node/data/spare/4 2> /dev/null | cut -f1)" = 2048 ]; do sleep 0.1; done
+    until [ "$(du -sk $node/data/spare 2> /dev/null | cut -f1)" -ge 2560 ] 2> /dev/null; do sleep 0.1; done
 done
 "#;
 
@@ -30,10 +30,13 @@ fn on_small_disks(desk: &Desk, script: &str) {
 
 #[test]
 fn a_fleet_starts_again_beside_a_disk_that_is_full_to_the_last_byte() {
-    // The foundings use up the last block of that node's ledgers, and any room that it has given back.
+    // That node keeps only the room for its starts, and the foundings use up the last block of its ledgers.
     let script = r#"
         fill 2
-        while [ -e net/nodes/2/data/spare/4 ]; do sleep 0.1; done
+        while ls net/nodes/2/data/spare | grep -qvx '[0-3]'; do
+            (cd net/nodes/2/data/spare && rm -f $(ls | grep -vx '[0-3]'))
+            fill 2
+        done
         for name in $(seq 30); do fill 2; quorate committee found c$name alice.pub --threshold 1 -k alice.key -y --timeout 90s; done
         fill 2
         kill -9 $(cat net/nodes/*/node.pid)
@@ -48,6 +51,15 @@ fn a_fleet_starts_again_beside_a_disk_that_is_full_to_the_last_byte() {
 
 #[test]
 fn disks_that_are_full_to_the_last_byte_free_themselves_under_a_retention() {
+    fill_until_history_has_gone("");
+}
+
+#[test]
+fn so_they_do_beside_a_program_that_goes_on_taking_whatever_is_free() {
+    fill_until_history_has_gone("for node in 0 1 2; do fill $node; done;");
+}
+
+fn fill_until_history_has_gone(meanwhile: &str) {
     // On a starved machine an open can take longer than its life, and is then rightly refused.
     let script = r#"
         yes soon-to-expire | head -c 120000 > payload
@@ -60,9 +72,20 @@ fn disks_that_are_full_to_the_last_byte_free_themselves_under_a_retention() {
             done
         done
         for node in 0 1 2; do fill $node; done
-        while grep -qr soon-to-expire net/nodes/*/data/log; do sleep 0.5; done
+        while grep -qr soon-to-expire net/nodes/*/data/log; do MEANWHILE sleep 0.5; done
     "#;
-    on_small_disks(&treasury("--nodes 3 --shards 1 --retention 10s"), script);
+    let script = script.replace("MEANWHILE", meanwhile);
+    on_small_disks(&treasury("--nodes 3 --shards 1 --retention 10s"), &script);
+}
+
+/// A pipe whose reader has gone fails each write in the same way.
+#[test]
+fn no_command_on_a_disk_panics_if_its_output_is_full() {
+    let desk = treasury("--nodes 1 --shards 1");
+    desk.ok("quorate cluster down --dir net");
+    for command in ["disk inspect", "disk inspect --json", "node --give-up-log 0"] {
+        desk.ok(&format!("quorate {command} --config net/nodes/0/node.toml > /dev/full"));
+    }
 }
 
 #[test]
