@@ -81,3 +81,38 @@ pub(super) fn link_sizes(ask: &Ask) -> impl Iterator<Item = usize> {
     let records = if let Ask::Accept(offer) = ask { &offer.records[..] } else { &[] };
     records.iter().filter_map(|it| if let Record::Link(it) = it { Some(it.size()) } else { None })
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_crypto::{Hash, SecretKey};
+    use quorate_protocol::ledger::Head;
+    use quorate_protocol::{Config, Epoch, Link, Member};
+
+    use super::*;
+    use crate::ledger::Stamp;
+    use crate::message::Offer;
+
+    fn two_links() -> Ask {
+        let key = SecretKey::from_seed([1; 32]).public_key();
+        let config = Config::new(vec![Member::voter("a".parse().unwrap(), key)], 1);
+        let epoch = Epoch::first(Hash::ZERO, "vault".parse().unwrap(), config).unwrap();
+        let link = Record::Link(Link::genesis(epoch.into(), Vec::new()).into());
+        Ask::Accept(Offer::published(0, Stamp::default(), Head::EMPTY, vec![link; 2]))
+    }
+
+    /// Y282. Twenty waves are queued, and the window has room for one.
+    #[test]
+    fn a_collector_that_hears_no_majority_soon_holds_nothing_back() {
+        for is_answered in [false, true] {
+            let (mut window, ask, mut queued) =
+                (Window::default(), two_links(), Vec::from_iter(0..20));
+            for now in (0..=2000).step_by(100) {
+                if is_answered && now % 400 == 0 {
+                    (0..20).for_each(|id| window.release(id));
+                }
+                queued.retain(|id| !window.admits(now, (*id, 0), &ask, 1));
+            }
+            assert_eq!(queued.len(), if is_answered { 14 } else { 0 });
+        }
+    }
+}

@@ -220,16 +220,3 @@ fn lone_links_do_not_keep_a_shard_with_two_queued() {
         world.run(1);
     }
 }
-
-/// Y282. Whichever node is the collector reaches only the leaders, which are too few for a majority.
-#[test]
-fn a_collector_that_does_not_reach_its_tree_soon_holds_nothing_back() {
-    let mut world = narrow();
-    let collector = world.nodes().min_by_key(|it| xxhash_rust::xxh3::xxh3_64(&it.to_le_bytes()));
-    let leaders = Vec::from_iter(world.shards.iter().map(|it| it.leader));
-    let is_cut = move |a, b| Some(a) == collector && !leaders.contains(&Some(b));
-    world.set_links(move |a, b| if is_cut(a, b) || is_cut(b, a) { Link::Cut } else { Link::Open });
-    (0..2 * SHARDS).for_each(|nth| rotate(&mut world, nth % SHARDS));
-    let is_over = |it: &World| it.shards.iter().all(|it| it.is_at_rest());
-    println!("it took {} ms", world.expect_within(5000, "the storm", is_over));
-}

@@ -171,13 +171,19 @@ fn a_record_follows_an_expiry_although_its_leader_crashes_at_once() {
     for life_ms in (5000..5750).step_by(150) {
         let mut script = Script::new(Scenario::calm(3, 3, 1));
         let shard = script.replicas(0);
+        // A term takes leases only once it has a record.
+        let drill = script.propose(shard[0], |_| {});
+        script.execute(shard[0], drill.vote(Approve));
         let item = script.open(shard[0], life_ms);
         script.world.sleep(life_ms - 100);
         while script.outcome(shard[0], &item) == Ok(Outcome::Open) {
             script.world.sleep(5);
         }
-        let length =
-            |it: &Script| it.world.core(shard[1]).unwrap().witness().witnessed(0).head().length;
+        // Only a leader knows at once what is witnessed.
+        let length = |it: &Script| {
+            let cores = it.world.ids().filter_map(|id| it.world.core(id));
+            cores.map(|it| it.witness().witnessed(0).head().length).max()
+        };
         let before = length(&script);
         script.world.kill(shard[0]);
         script.world.sleep(5000);
