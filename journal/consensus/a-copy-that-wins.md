@@ -54,7 +54,7 @@ A design for those mixes would need all of this:
 3. The poll counts the disks that lack the offered records, and finds no ceiling if they are a majority and one of them is contradicted.
 4. The status shows that fork, `--give-up-timeline` settles it either way, and the simulator's operator learns to.
 
-It would still miss an approval whose commit no surviving disk had stored, and one whose replicas are all gone. We left it for its size, and the known issues list it.
+It would still miss an approval whose commit no surviving disk had stored, and one whose replicas are all gone. We left it for its size. [A census](a-census-of-the-disks.md) has since ended the case where the copy has a minority of the disks.
 
 The ten seconds after a withdrawal or an expiry are not proved either. Their mark is on most witnesses, and a [second wave](storing-the-passage.md) for each mark would end that window. At the peak it would fall on the path of votes.
 

@@ -24,7 +24,7 @@ All but the chosen one were weighed by reading.
 ## The decisions within it
 
 - **Only the higher of two copies can see a conflict.** So the question carries the asker's witnessed stamps, and the answer has the other's where they differ. A node that objects just stays silent. The fork itself is still found, shown and settled as before, since a piece without records shows where two copies part.
-- **It waits for no node that a ceiling does not,** or it could stall a sweep that would have ended. So it does without the written off and the excused, and a majority that is sure of some shard will do. The node counts itself in that majority, since it may be needed for one.
+- **It waits for no node that a ceiling does not,** or it could stall a sweep that would have ended. So it does without the written off and the excused, and a majority that is sure of some shard will do. The node at first counted itself in that majority, which was [a bug](bugs/y266-a-copy-vouches-for-itself.md).
 - **An order says whom it gives up,** in a wave of its own. Its poll may need a ledger whose holder waits for the dead node. The first idea was that any roll call should release the holder, but every status makes one.
 - **A node that lacks the roster cannot take a wave,** and cannot get the roster before the holder is cleared. So the holder also asks the missing nodes as guests of the founding roster. Such a node gets the fleet committee's ledger on a plain majority. Otherwise it would look dead in the status, and be written off with the dead one.
 - **Only a poll makes it urgent.** The first design started one at once for any replica that asked, and on any node that was sure of some shard. Another model, attacking it on paper, pointed out that disks are never equal after a real power cut, so that about 2,000 of 3,000 nodes would have begun a roll call. Now any other demand waits 4 to 20 ms for each node of the fleet. By then the shard's new leader has usually published, and nothing is inherited any more.

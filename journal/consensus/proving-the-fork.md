@@ -110,6 +110,8 @@ What is left is a kept ledger with no hash and no rotation since the fork, or an
 The counts still judge these. If the kept timeline has since reached level 8, its first record has the whole ladder of earlier hashes, and one that differs now overrules the counts.
 Otherwise the two executions in `a_fork_at_level_7_is_judged_by_counts` leave the same evidence. The attacker noted that this proves only that both get one answer, and that `interrupted` is the safe one. We keep `approved`, as 0.9.0 does: the other answer would hide the whole generation after every plain copy, to guard against a resume.
 
+That choice was weighed once more for 0.11.0 (K26), and kept. `interrupted` is not safe in both executions, since in the first it loses every confirmed decision of the generation. A hold on those approvals would be, but no node of level 7 could record one.
+
 A second reader objected that the other half, in which the counts hide earlier decisions, had no execution, and that no test compared the evidence. `proofs/level_7.rs` now has three pairs. Each compares all records of the kept ledger, and every byte of the abandoned replicas' disks.
 
 | After the approval, the abandoned side | In both executions it reads |

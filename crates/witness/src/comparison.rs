@@ -10,10 +10,12 @@
 //! it started with. It compares only once one of those is wanted, so most starts never do.
 //!
 //! The comparison is a roll call, in which a node of another timeline stays silent. The witness is cleared once
-//! everyone agrees whom a [ceiling](crate::poll) would wait for, or else a majority that has been running.
+//! everyone agrees whom a [ceiling](crate::poll) would wait for, or else other nodes that have been running and
+//! are half of the fleet.
 //!
 //! A copy's ledgers may all just extend the original's. But every sure majority has every witnessed record. So a sure
-//! node that lacks one *denies* it, and the witness stops once a majority has denied the same one.
+//! node that lacks one *denies* it, and the witness stops once a majority has denied the same one. After a power cut
+//! nobody is sure, and only a [census](crate::census) can show as much.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -21,16 +23,17 @@ use std::sync::Arc;
 
 use quorate_planted::planted;
 use quorate_protocol::ledger::{Head, Record};
-use quorate_protocol::majority::is_majority;
+use quorate_protocol::majority::{is_half_or_more, is_majority};
 use quorate_protocol::{NodeId, ShardId};
 use quorate_store::unless_damaged;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
+use crate::census::Census;
 use crate::context::Context;
 use crate::fleet::Fleet;
-use crate::ledger::{Ledgers, Stamp, View};
+use crate::ledger::{Fork, Ledgers, Stamp, View};
 use crate::message::{Ask, Body, Delegation, Offer};
 use crate::relay::overlay::Block;
 use crate::relay::positions::Positions;
@@ -57,6 +60,8 @@ pub(crate) struct Claims {
     pub orders: Vec<u64>,
     /// An operator has given up some of its ledgers, so the others may be of that timeline too.
     pub is_suspect: bool,
+    /// What its last census has counted, if it has one.
+    pub counted: Vec<Head>,
 }
 
 impl Claims {
@@ -89,6 +94,16 @@ impl Claims {
     }
 }
 
+/// Why a comparison may do without nodes that are down, although only they may know that a disk is a copy's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Sparing {
+    /// The fleet committee is giving them up.
+    Order,
+    /// A status must show what that would cost, and so where each shard is. It counts only for a witness that knows of
+    /// a move which others lack.
+    Status,
+}
+
 struct Run {
     ask: Arc<Ask>,
     /// A wave for each roster that is in use, by its version.
@@ -112,14 +127,20 @@ pub(crate) struct Comparison {
     running: BTreeSet<NodeId>,
     /// For a shard and a witnessed length of its ledger, the witnesses that have denied it.
     deniers: BTreeMap<(ShardId, u64), Positions>,
+    /// The census that it has put to the fleet, and the nodes that lacked those records when they last answered.
+    census: Option<Census>,
+    objectors: BTreeSet<NodeId>,
     /// What they have witnessed of each ledger, where that differs.
     seen: BTreeMap<ShardId, BTreeSet<Stamp>>,
     /// Those of them that lacked the newest roster.
     behind: BTreeSet<NodeId>,
-    /// The nodes that an order is about to give up. Its ceiling does not wait for them either.
-    pub given_up: BTreeSet<NodeId>,
+    /// The nodes that an order is about to give up. Its ceiling does not wait for them either. Each has the time
+    /// by which that order is in force, or has failed.
+    given_up: BTreeMap<(NodeId, Sparing), u64>,
     /// Who has gone without a shard's records after some length, or else without orders.
     askers: BTreeSet<(NodeId, Option<(ShardId, u64)>)>,
+    /// When a poll of each shard last waited for a comparison.
+    awaited_at: BTreeMap<ShardId, u64>,
     /// When a poll of each shard may next remind a holder.
     reminds_at: BTreeMap<ShardId, u64>,
 }
@@ -129,11 +150,16 @@ impl Comparison {
         let began = ledgers.shards().map(|shard| ledgers.get(shard).accepted.head).collect();
         let is_suspect = ledgers.shards().any(|shard| ledgers.get(shard).is_given_up())
             && !planted!("timelines-other-ledgers-are-above-suspicion");
-        Self { began, is_suspect, ..Self::default() }
+        let census = Census::stored(ledgers).ok().flatten();
+        Self { began, is_suspect, census, ..Self::default() }
     }
 
     pub fn next_deadline(&self) -> Option<u64> {
         self.run.as_ref().map(|run| run.invites_at.min(run.until)).or(self.due_at)
+    }
+
+    pub fn was_awaited(&self, now: u64, shard: ShardId, stretch: u64) -> bool {
+        self.awaited_at.get(&shard).is_some_and(|at| now < at + RUN_MS * stretch)
     }
 
     fn is_needed(&self) -> bool {
@@ -159,6 +185,7 @@ fn is_in_doubt(cx: &Context, shard: ShardId) -> bool {
 pub(crate) fn holds_back(cx: &mut Context, shard: ShardId, other: Head) -> bool {
     let waits = is_in_doubt(cx, shard) && other != cx.ledgers.get(shard).accepted.head;
     if waits {
+        cx.comparison.awaited_at.insert(shard, cx.now);
         demand(cx, true);
     }
     waits
@@ -210,6 +237,9 @@ fn least_with_the_roster(cx: &Context, fleet_shard: ShardId) -> Result<Option<St
 
 /// Tells a holder that a poll here waits for its records.
 pub(crate) fn await_records(cx: &mut Context, holder: NodeId, shard: ShardId) {
+    if cx.comparison.is_spoken {
+        cx.comparison.awaited_at.insert(shard, cx.now);
+    }
     let due = cx.comparison.reminds_at.entry(shard).or_default();
     if cx.comparison.is_spoken && cx.now >= *due {
         *due = cx.now + REMIND_MS;
@@ -221,6 +251,11 @@ pub(crate) fn handle_awaited(cx: &mut Context, shard: ShardId) {
     if is_in_doubt(cx, shard) {
         demand(cx, true);
     }
+}
+
+pub(crate) fn do_without(cx: &mut Context, nodes: &BTreeSet<NodeId>, why: Sparing) {
+    let until = cx.now + 2 * RUN_MS * cx.peers.stretch;
+    cx.comparison.given_up.extend(nodes.iter().map(|node| ((*node, why), until)));
 }
 
 /// Whether a peer must go without this order for now.
@@ -266,8 +301,9 @@ pub(crate) fn advance(cx: &mut Context) -> Result<bool, Error> {
         let witnessed = cx.ledgers.shards().map(|it| cx.ledgers.get(it).witnessed).collect();
         let orders = cx.inheritance.orders().iter().copied().collect();
         let is_suspect = cx.comparison.is_suspect;
+        let counted = cx.comparison.census.as_ref().map(|it| it.heads.clone()).unwrap_or_default();
         cx.comparison.run = Some(Run {
-            ask: Arc::new(Ask::Compare(Claims { witnessed, orders, is_suspect })),
+            ask: Arc::new(Ask::Compare(Claims { witnessed, orders, is_suspect, counted })),
             waves: BTreeMap::new(),
             invites_at: cx.now + cx.peers.backoff(0),
             until: cx.now + (RUN_MS + cx.peers.backoff(0)) * cx.peers.stretch,
@@ -287,9 +323,13 @@ pub(crate) fn advance(cx: &mut Context) -> Result<bool, Error> {
         }
     }
     let missing = missing(cx);
-    let has_most = |roster: &u64| is_most(cx, *roster, &cx.comparison.running);
-    cx.comparison.is_cleared = run.waves.keys().any(has_most)
+    let has_most = |roster: &u64| {
+        let (running, all) = count_in(cx, *roster, &cx.comparison.running);
+        is_half_or_more(running, all)
+    };
+    let is_agreed = run.waves.keys().any(has_most)
         || missing.is_empty() && is_most(cx, cx.fleet.newest().version(), &cx.comparison.agreed);
+    cx.comparison.is_cleared = !has_forked(cx, &run) && is_agreed;
     if cx.comparison.is_cleared {
         for (node, want) in std::mem::take(&mut cx.comparison.askers) {
             let body = match want {
@@ -336,11 +376,28 @@ fn take_answers(cx: &mut Context, wave: WaveId) -> Result<(), Error> {
     for (shard, finding) in &tally.findings {
         own.seen.entry(*shard).or_default().extend(&finding.witnessed);
     }
+    own.objectors.retain(|node| !tally.starts.contains_key(node));
+    own.objectors.extend(&tally.named);
     own.agreed.extend(tally.starts.keys());
     own.running.extend(tally.starts.keys().filter(|node| !tally.blank.contains(node)));
-    // It counts once it is cleared, and may be needed for a majority.
-    own.running.insert(cx.peers.me);
+    // The disk that is in doubt may have replaced the only one that it shares with an epoch's majority.
+    own.running.remove(&cx.peers.me);
     Ok(())
+}
+
+/// Whether most of the fleet has lost what the census has counted, or has never had it. If so, it notes those forks.
+fn has_forked(cx: &mut Context, run: &Run) -> bool {
+    let Comparison { census: Some(census), objectors, .. } = &cx.comparison else { return false };
+    if !census.has_counted_most(&mut cx.fleet, objectors.iter().copied()) {
+        return false;
+    }
+    for (shard, finding) in run.waves.values().flat_map(|it| &cx.waves.tally(*it).findings) {
+        let counted = census.heads[*shard as usize].length;
+        if let Some(rival) = finding.witnessed.iter().find(|it| it.head.length < counted) {
+            cx.ledgers.note_fork(*shard, Fork::Met(rival.head));
+        }
+    }
+    true
 }
 
 /// Returns a shard whose witnessed records most of its witnesses have denied.
@@ -363,7 +420,13 @@ fn take_denials(cx: &mut Context, ask: &Ask, roster: u64, wave: WaveId) -> Optio
 
 /// The nodes of the newest roster that have yet to agree, and that every ceiling would wait for.
 fn missing(cx: &Context) -> Vec<NodeId> {
-    let mut spared = cx.fleet.written_off() | &cx.comparison.given_up;
+    let mut spared = cx.fleet.written_off().clone();
+    let mut heeds_a_status = None;
+    for (&(node, why), _) in cx.comparison.given_up.iter().filter(|it| cx.now < *it.1) {
+        if why == Sparing::Order || *heeds_a_status.get_or_insert_with(|| knows_of_a_move(cx)) {
+            spared.insert(node);
+        }
+    }
     for shard in cx.ledgers.shards() {
         spared.extend(cx.ledgers.get(shard).excused_throughout());
     }
@@ -371,10 +434,28 @@ fn missing(cx: &Context) -> Vec<NodeId> {
     nodes.filter(|it| !spared.contains(it) && !cx.comparison.agreed.contains(it)).collect()
 }
 
+/// Whether some shard's last placement here lies past what this witness, or one that has agreed, has witnessed.
+fn knows_of_a_move(cx: &Context) -> bool {
+    planted!("timelines-a-status-spares-the-silent")
+        || cx.ledgers.shards().any(|shard| {
+            let own = cx.ledgers.get(shard);
+            let seen = cx.comparison.seen.get(&shard).into_iter().flatten();
+            seen.chain([&own.witnessed]).any(|it| {
+                matches!(cx.ledgers.view(shard, it.head), Ok(Some(view)) if view.placement() != own.placements().next())
+            })
+        })
+}
+
 fn is_most(cx: &Context, roster: u64, nodes: &BTreeSet<NodeId>) -> bool {
-    cx.fleet.roster(roster).is_some_and(|roster| {
-        let counts = |id: &NodeId| nodes.contains(id) && !cx.fleet.written_off().contains(id);
-        is_majority(roster.nodes().iter().filter(|it| counts(&it.id)).count(), roster.nodes().len())
+    let (some, all) = count_in(cx, roster, nodes);
+    is_majority(some, all)
+}
+
+/// How many of these nodes stand in that roster, and its size.
+fn count_in(cx: &Context, roster: u64, nodes: &BTreeSet<NodeId>) -> (usize, usize) {
+    let counts = |id: &NodeId| nodes.contains(id) && !cx.fleet.written_off().contains(id);
+    cx.fleet.roster(roster).map_or((0, 1), |roster| {
+        (roster.nodes().iter().filter(|it| counts(&it.id)).count(), roster.nodes().len())
     })
 }
 

@@ -8,6 +8,7 @@ use quorate_protocol::fleet::SignedOrder;
 use quorate_protocol::{NodeId, ShardId};
 use rand::rngs::SmallRng;
 
+use crate::census::Counter;
 use crate::comparison::Comparison;
 use crate::fetch::Fetches;
 use crate::fleet::Fleet;
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub spare_logs: BTreeMap<ShardId, LogEnd>,
     pub inheritance: Inheritance,
     pub comparison: Comparison,
+    pub counter: Counter,
     pub peers: Peers,
     pub waves: Waves,
     pub fetches: Fetches,

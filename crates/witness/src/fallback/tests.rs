@@ -29,6 +29,7 @@ fn holding(round: u64, records: &[Record]) -> Context {
     ledgers.mark_witnessed(0, held).unwrap();
     let fleet = Fleet::open(0, fixtures::roster(5, 1), &ledgers.store).unwrap();
     Context {
+        counter: Default::default(),
         now: 0,
         announces_changes: false,
         announces_marks: false,

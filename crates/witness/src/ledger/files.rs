@@ -152,13 +152,24 @@ pub(crate) fn shed_damaged_orders(store: &mut Store, shards: u32) -> Result<(), 
 
 /// How many detached orders the store had when it left some out, or 0 once that is settled.
 pub fn owed_orders(store: &Store) -> u64 {
-    store.state(ORDERS).try_into().map_or(0, u64::from_le_bytes)
+    store.state(ORDERS).first_chunk().map_or(0, |it| u64::from_le_bytes(*it))
 }
 
 /// Sets the number that `owed_orders` gives.
 pub fn owe_orders(store: &mut Store, count: u64) {
     if owed_orders(store) != count {
-        store.set_state(ORDERS, &count.to_le_bytes());
+        store.set_state(ORDERS, &[&count.to_le_bytes(), census(store)].concat());
+    }
+}
+
+/// The stored [census](crate::census), from level 9 on. It follows that number, so it goes when the orders do.
+pub(crate) fn census(store: &Store) -> &[u8] {
+    store.state(ORDERS).get(size_of::<u64>()..).unwrap_or_default()
+}
+
+pub(crate) fn set_census(store: &mut Store, bytes: &[u8]) {
+    if census(store) != bytes {
+        store.set_state(ORDERS, &[&owed_orders(store).to_le_bytes(), bytes].concat());
     }
 }
 

@@ -45,3 +45,18 @@ fn proving_does_not_close_beside_a_paused_node_whose_queue_of_calls_is_full() {
         desk.run("quorate cluster restore --from backup --dir closed --close-proving");
     assert!(code != 0 && said.contains("may only be paused"), "{code}: {said}");
 }
+
+/// The backup does not list the addresses of its first restore.
+#[test]
+#[should_panic(expected = "open bug Z38")]
+fn proving_does_not_close_beside_another_restore_of_the_same_backup() {
+    let desk = treasury(ONE_NODE);
+    let _stopper = Stopper(&desk, "first");
+    desk.ok("quorate fleet backup --out backup --timeout 60s");
+    // Its ports are drawn while the old fleet has its own.
+    let restore = "quorate cluster restore --from backup";
+    desk.ok(&format!("{restore} --dir first && quorate cluster up --dir first"));
+    desk.ok("quorate cluster down --dir net");
+    let (code, said) = desk.run(&format!("{restore} --dir second --close-proving"));
+    assert!(code != 0, "open bug Z38: {said}");
+}

@@ -451,3 +451,20 @@ fn no_hash_brings_back_an_approval_of_which_no_log_is_left() {
         assert_eq!(outcome, Err(Refusal::Interrupted));
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug K24: ")]
+fn giving_up_a_timeline_keeps_the_last_minute_before_the_fork() {
+    assert_eq!(
+        around_a_copy(true, 5000, false).1,
+        Ok(Outcome::Approved),
+        "open bug K24: it is lost"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug K25: ")]
+fn giving_up_a_timeline_keeps_the_last_outcomes_of_a_busy_shard() {
+    let outcome = around_a_copy_of_a_busy_shard(103, true);
+    assert_eq!(outcome, Ok(Outcome::Approved), "open bug K25: it is lost");
+}

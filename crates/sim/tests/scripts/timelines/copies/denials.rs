@@ -38,6 +38,12 @@ impl Script {
         foreign
     }
 
+    /// Of seven nodes: three replicas, a fourth, and the rest.
+    fn sides(&mut self) -> (Vec<NodeId>, NodeId, Vec<NodeId>) {
+        let replicas = self.replicas(0);
+        (replicas[..3].into(), replicas[3], self.others(&replicas[..4]))
+    }
+
     fn is_contradicted(&mut self, node: NodeId) -> bool {
         matches!(self.world.machine(node).stopped, Some(Stop::Contradicted { .. }))
     }
@@ -135,27 +141,173 @@ fn a_node_that_lacks_the_roster_does_not_get_it_with_a_copys_records() {
     }
 }
 
-/// All the original's nodes are unsure, and may have been rolled back.
-fn after_a_power_cut(has_memory: bool) -> Result<Outcome, Refusal> {
+/// All the original's nodes are unsure, so only the census says that none of them has merely lagged.
+#[test]
+fn after_a_power_cut_a_copy_that_was_counted_shows_as_a_fork_and_either_side_can_be_kept() {
+    super::super::random::play_each("0..40", |seed| {
+        let rng = &mut SmallRng::seed_from_u64(!seed);
+        let (nodes, replicas) = pick(rng, &[(3, 3), (5, 5), (7, 5), (9, 5)]);
+        let mut script = Script::seeded(Scenario::calm(nodes, replicas, 2), seed);
+        script.turn_to(rng.random_range(0..2));
+        let mut foreign = script.others(&[0]);
+        foreign.shuffle(rng);
+        foreign.truncate(rng.random_range(1..=replicas as usize / 2));
+        let (has_memory, mut drilled) = (rng.random(), script.epoch.clone());
+        let disks = script.drill(&foreign, has_memory, |it| {
+            it.rotate_apart(0, 2);
+            it.world.sleep(if has_memory { 70_000 } else { 10_000 });
+            drilled = it.epoch.clone();
+        });
+        let (payment, originals) = (script.approved(0), script.others(&foreign));
+        script.cut_power(&script.others(&[]));
+        script.restore(&disks);
+        script.start(&originals);
+        script.world.sleep(15_000);
+        assert!(
+            script.world.ids().all(|id| !script.world.core(id).unwrap().branches().is_empty()),
+            "the copy on {foreign:?} has won"
+        );
+        assert!(script.world.call(0, script.reading()).is_err());
+
+        let given_up = if rng.random_bool(0.7) { &foreign } else { &originals };
+        script.cut_power(given_up);
+        given_up.iter().for_each(|id| script.give_up_shards(*id, &[0, 1]));
+        if *given_up == foreign {
+            script.assert_has_kept(&payment);
+        } else {
+            assert_eq!(script.view(0).epoch, drilled);
+            assert_eq!(script.outcome(0, &payment), Err(Refusal::Interrupted));
+        }
+    });
+}
+
+/// Y266. The copy's disk has replaced one that had the removal, and meets only the sure nodes that lack it.
+#[test]
+fn a_copy_and_the_nodes_that_were_cut_off_undo_no_epoch() {
+    for seed in 0..8 {
+        let mut script = Script::seeded(Scenario::calm(7, 5, 1), seed);
+        let (knowing, foreign, lagging) = script.sides();
+        let disks = script.drill(&[foreign], false, |it| drop(it.view(0)));
+        script.world.isolate(&lagging);
+        script.rotate(knowing[0]);
+        let payment = script.approved(knowing[0]);
+        script.cut_power(&[foreign]);
+        script.world.cuts.clear();
+        script.world.isolate(&knowing);
+        script.restore(&disks);
+        script.world.sleep(15_000);
+        script.world.cuts.clear();
+        script.world.sleep(15_000);
+        assert_eq!(script.view(lagging[0]).epoch, script.epoch, "seed {seed}");
+        script.give_up_shards(foreign, &[0]);
+        script.assert_has_kept(&payment);
+    }
+}
+
+/// The nodes that know better are down. Says whether a status has a node that lags take the copy's records.
+fn a_status_releases(seed: u64, has_moved_the_shard: bool) -> bool {
+    let mut scenario = Scenario::calm(7, 5, 1);
+    if has_moved_the_shard {
+        (scenario.has_one_zone, scenario.tuning.heal_after_ms) = (true, 3000);
+    }
+    let mut script = Script::seeded(scenario, seed);
+    let (knowing, foreign, lagging) = script.sides();
+    let disks = script.drill(&[foreign], false, |it| {
+        it.rotate_apart(0, 2);
+        if has_moved_the_shard {
+            it.cut_power(&knowing[..1]);
+            it.await_that("it was replaced", |it| !it.replicas(foreign).contains(&knowing[0]));
+        }
+    });
+    script.cut_power(&lagging);
+    script.rotate(knowing[0]);
+    script.cut_power(&knowing);
+    script.restore(&disks);
+    script.start(&lagging);
+    script.world.sleep(5000);
+    let held = |it: &Script| it.world.core(lagging[0]).unwrap().witness().accepted(0).head();
+    let before = held(&script);
+    for asked in [foreign, lagging[0]] {
+        assert!(script.fleet(asked).order_epoch.is_some(), "seed {seed}");
+        script.world.sleep(10_000);
+    }
+    held(&script) != before
+}
+
+/// Y267.
+#[test]
+fn a_status_releases_nothing_of_a_copy_and_still_gives_the_epoch_for_an_order() {
+    (0..8).for_each(|seed| assert!(!a_status_releases(seed, false), "seed {seed}"));
+}
+
+#[test]
+#[should_panic(expected = "open bug Y267: ")]
+fn nor_does_it_if_the_copy_has_moved_a_shard() {
+    assert!(!a_status_releases(0, true), "open bug Y267: the copy's records have spread");
+}
+
+/// Y268.
+#[test]
+fn a_write_off_can_be_given_to_the_only_node_that_has_the_last_records() {
+    for seed in 0..8 {
+        let mut script = Script::seeded(Scenario::calm(5, 5, 1), seed);
+        script.world.sleep(3000);
+        let disks = script.back_up(&[2]);
+        script.cut_power(&[3, 4]);
+        script.rotate(0);
+        script.cut_power(&[0, 1]);
+        script.restore(&disks);
+        script.start(&[0, 3, 4]);
+        script.world.sleep(5000);
+        script.order(0, Order::WriteOff { nodes: vec![1] }).unwrap();
+        assert_eq!(script.view(3).epoch, script.epoch, "seed {seed}");
+    }
+}
+
+/// Two nodes were down, so they were not counted. Two of the others then go back unnoticed.
+#[test]
+fn nodes_that_lagged_and_a_minority_that_has_gone_back_make_no_fork() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
-    let disks = script.drill(&[4], has_memory, |it| it.rotate_apart(0, 2));
+    script.world.sleep(10_000);
+    let disks = script.back_up(&[1, 2]);
+    script.cut_power(&[3, 4]);
+    script.rotate(0);
+    script.world.sleep(80_000);
+    script.cut_power(&[0]);
+    script.restore(&disks);
+    script.start(&[0, 3, 4]);
+    assert_eq!(script.view(3).epoch, script.epoch);
+}
+
+/// The operator gives the copy up as soon as the fleet has had time to show the fork.
+fn after_a_power_cut(has_memory: bool, foreign: &[NodeId]) -> Result<Outcome, Refusal> {
+    let mut script = Script::new(Scenario::calm(7, 5, 1));
+    script.world.sleep(10_000);
+    let disks = script.drill(foreign, has_memory, |it| {
+        it.rotate_apart(0, 2);
+        it.world.sleep(if has_memory { 0 } else { 70_000 });
+    });
     let payment = script.approved(0);
     script.cut_power(&script.others(&[]));
     script.restore(&disks);
-    script.start(&script.others(&[4]));
+    script.start(&script.others(foreign));
     script.world.sleep(15_000);
-    script.give_up_shards(4, &[0]);
+    script.cut_power(foreign);
+    foreign.iter().for_each(|id| script.give_up_shards(*id, &[0]));
     script.outcome(0, &payment)
 }
 
 #[test]
 #[should_panic(expected = "open bug K2: ")]
-fn nor_does_a_copy_win_over_an_original_that_has_stopped_within_a_minute() {
-    assert_eq!(after_a_power_cut(false), Ok(Outcome::Approved), "open bug K2: the copy has won");
+fn nor_does_a_copy_win_that_has_most_of_the_disks() {
+    assert_eq!(after_a_power_cut(false, &[4, 5, 6]), Ok(Outcome::Approved));
+    let outcome = after_a_power_cut(false, &[3, 4, 5, 6]);
+    assert_eq!(outcome, Ok(Outcome::Approved), "open bug K2: the copy has won");
 }
 
 #[test]
 #[should_panic(expected = "open bug Y205: ")]
-fn nor_does_one_that_was_resumed_with_its_memory() {
-    assert_eq!(after_a_power_cut(true), Ok(Outcome::Approved), "open bug Y205: the copy has won");
+fn nor_does_one_that_was_resumed_with_its_memory_and_stopped_before_its_census() {
+    let outcome = after_a_power_cut(true, &[6]);
+    assert_eq!(outcome, Ok(Outcome::Approved), "open bug Y205: the copy has won");
 }

@@ -229,3 +229,10 @@ fn the_first_record_after_the_upgrade_overrules_those_counts() {
         assert_eq!((it.outcome, it.earlier), (outcome, [(); 3].map(|()| Ok(Outcome::Approved))));
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug K26: ")]
+fn no_approval_stands_of_a_side_that_is_given_up() {
+    let outcome = execute(false, Abandoned::Restarts, false).outcome;
+    assert_eq!(outcome, Err(Refusal::Interrupted), "open bug K26: it stands");
+}

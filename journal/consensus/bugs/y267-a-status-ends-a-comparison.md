@@ -1,0 +1,22 @@
+# Y267 and Y268: a status ended a comparison, and an order did not
+
+**Found by** a tester, a model that did not write the code, on unchanged processes.
+
+**How they showed.**
+
+- **Y267.** After a power cut, a copy's disk came up with three nodes that had lagged. One `fleet status` then let it pass on its ledgers, and a payment read `interrupted`.
+- **Y268.** A write-off failed for as long as it was sent to the only node that had the last record.
+
+**Cause.** Every poll told the fleet to do without the nodes that it did not wait for. A status waits for none that is down, and the word held for good. The node that sent it did not take it itself.
+
+**Fix.** Only an order that the fleet committee has signed spares its nodes, for ten seconds, and also where it entered.
+
+A status had needed that, to get the epoch for which the order is signed. While its poll waits for a comparison, it now gives the node's own witnessed epoch, provided that most nodes agree and that none remembers a later one. Every node notes that epoch in its list before it acknowledges it, and the order itself is still judged under a ceiling.
+
+**A failed cure.** At first a status spared nobody. Two tests of broken moves then failed: the status no longer showed the end of a move that one witness held, so it promised that a write-off would lose nothing, and the write-off lost the shard. So a status still releases a witness that knows of a move which another lacks.
+
+**Left.** If some node does remember a later epoch of the fleet committee, a status spares the silent nodes as before, since no order could be signed otherwise. So Y267 remains where the copy has rotated the fleet committee, or has a move that another node lacks. An empty node lacks every move. `nor_does_it_if_the_copy_has_moved_a_shard` is expected to fail.
+
+**Cost.** Such a status waits out its poll, which is one to three seconds by the fleet's size (calculated).
+
+**Tests.** `a_status_releases_nothing_of_a_copy_and_still_gives_the_epoch_for_an_order` and `a_write_off_can_be_given_to_the_only_node_that_has_the_last_records`, each with a planted bug.
