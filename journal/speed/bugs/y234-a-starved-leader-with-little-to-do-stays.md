@@ -1,6 +1,6 @@
-# Y234: a starved leader with little to do could stay for over eight seconds
+# Y234: a starved leader with little to do can stay for over eight seconds
 
-> Its verdict needed twenty high readings in a row, and its readings swing. A dip no longer begins the count again.
+> One likely cause is mended, but the long stay did not show again, with or without that. So it stays open.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0.
 
@@ -10,7 +10,9 @@
 
 **Cause.** Since the fix of [Z81](z81-leaders-hand-over-by-noise.md), only a busy loop gets the quick verdict, and any other [must have a load that lasts](../lasting-loads.md). That explains two seconds.
 
-We traced the rest on real processes, where the leader stayed for all 8 s in ten runs of ten on a crowded machine. Its loop ran for 2% of the time, and its waiting swung between 46 and 98%. A stop that falls into a sleep which the loop meant to take is not counted. Each reading under 80% began the two seconds again.
+On real processes its loop ran for 2% of the time, and its waiting swung between 50 and 93%. A stop that falls into a sleep which the loop meant to take is not counted. Each reading under 80% began the two seconds again, which would explain the rest.
+
+**We did not reproduce the long stay.** Our first script watched for a line that was never logged, and so showed 8 s in every run. Once that was mended, the leader left after 1.3 to 1.6 s without the fix and 1.1 to 1.5 s with it, in four runs each. By those times it left for its lasting load, and not by the verdict that the fix mends.
 
 **Fix.** Once its waiting has lately reached 70%, a node seems starved for as long as it stays 40 points above its fellows'.
 
