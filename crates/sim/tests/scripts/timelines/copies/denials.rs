@@ -138,6 +138,7 @@ fn a_node_that_lacks_the_roster_does_not_get_it_with_a_copys_records() {
         script.world.sleep(30_000);
         let held = |id| script.world.core(id).unwrap().witness().accepted(0).head();
         assert_eq!(held(empty), held(lagging), "seed {seed}");
+        assert_ne!(held(empty), held(foreign), "seed {seed}");
     }
 }
 
