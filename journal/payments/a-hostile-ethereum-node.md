@@ -14,7 +14,8 @@ The relay was written against one honest `anvil`. A provider is a balancer, and 
 | And the chain has that block's hash at that height | The planned cure. One back end on a dead fork can give both answers, while another says what is final. As the planted bug `relay-takes-a-dead-fork`, it calls an unpaid transfer `paid` at seed 2 |
 | Ask for both in one batch | Some balancers split batches. Not built |
 | Follow the parents' hashes all the way to the final block | A proof, but a payment from last year would take millions of calls. Not built |
-| **Follow them for eight blocks, or to the final one** | Chosen. It is a proof when the final block is near. Otherwise a wrong answer needs a dead fork of over eight blocks, and ten calls in a row that reach it |
+| Follow them for eight blocks, or to the final one | Chosen first. A wrong answer needs a dead fork of over eight blocks, and ten calls in a row that reach it |
+| **Follow the final block's parents for up to 256 blocks, and use the eight only beyond that** | Chosen later. It is a proof for every payment that a running relay sees become final on Ethereum, where the final block moves by 32. All payments share the parents, so it costs one call a block |
 
 The plan also kept the highest final block that had been seen. The relay instead remembers the blocks that it has shown to be final, so `paid` does not fall back to `mined`, and no high mark can be left on a dead fork. A lagging back end can still lack the receipt for one answer, which is then `signed` or `unknown` and not `final`.
 

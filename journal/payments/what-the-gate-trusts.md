@@ -47,8 +47,8 @@ The gate compared dates to tell whether a lost record might have paid a decision
 | The decision | An original record | One that replaced another |
 |---|---|---|
 | Is open in its own generation | Votes | Votes, whenever it opened |
-| Was stopped | `never` | `never` |
-| Has this record's promise, and cannot be paid | `never` | `never` |
+| Was stopped | `never` | `unknown`, since [Z4](bugs/z4-a-paid-reference-was-vouched-never-paid.md) |
+| Has this record's promise, and cannot be paid | `never` | `unknown`, likewise |
 | Is approved, interrupted or of an earlier generation, with no promise | `never`, unless it opened before the record's birth | `unknown` |
 | Was rejected, and is of an earlier generation | The reference is free | `unknown` |
 | Is not in the fleet | `unsigned` | `unknown` |

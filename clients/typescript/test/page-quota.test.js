@@ -5,6 +5,7 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Client, successor, voter } from "quorate";
+import { relayPastQuota } from "../dist/node/quota.js";
 import { phone, servePage } from "./browser.js";
 import { alice, bob, foundOn, startCluster } from "./cluster.js";
 
@@ -75,4 +76,19 @@ test("a member loads the page and reports a thief who has used up the token's ra
   for (const each of ["bob", "Report as stolen"]) await dana.tap(each);
   await dana.see("Frozen:");
   for (const it of committees) assert.ok((await it.refresh()).config.frozen, it.name);
+});
+
+test("a stop goes again past a used-up quota, and an approval does not", async () => {
+  const spent = { code: "limit_reached", message: "", details: { name: "requests_per_s" } };
+  const votes = ["withdraw", "reject", "approve"].map((choice) => ({
+    vote: { subject: "decision", choice },
+  }));
+  const nodes = {
+    newConnector: () => ({ close() {} }),
+    async *relay(_path, { body, connector }) {
+      yield JSON.stringify(JSON.parse(body).map(() => (connector ? {} : spent)));
+    },
+  };
+  const { value } = await relayPastQuota(nodes, "/batch", { body: JSON.stringify(votes) }).next();
+  assert.deepEqual(JSON.parse(value), [{}, {}, spent]);
 });

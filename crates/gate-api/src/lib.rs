@@ -141,6 +141,8 @@ pub struct Overview {
     pub keys: Vec<PublicKey>,
     /// Its vaults.
     pub accounts: Vec<Account>,
+    /// How its record began.
+    pub birth: Birth,
 }
 
 /// A vault, and the address of its asset key.
@@ -226,8 +228,6 @@ pub enum Verdict {
     Sealed(Box<Fate>),
     /// It has nothing more to do with this decision.
     Dropped,
-    /// A lost record or another gate may have paid it. This record never will.
-    Unknown,
 }
 
 /// What has become of a reference. It never changes from one kind to the other.
@@ -242,6 +242,11 @@ pub enum Fate {
         why: String,
         /// Its signed word for that.
         voucher: Voucher,
+    },
+    /// A lost record or another gate may have paid it. This record has not, and never will.
+    Unknown {
+        /// The cause, for people.
+        why: String,
     },
 }
 

@@ -1,7 +1,10 @@
 //! When the gate vouches that a reference is never paid, and when it cannot know.
 //!
-//! A `never` lets a backend pay again, so it must be true of the past as well. It is if the decision was stopped,
-//! if this record has approved it, or if no other record can have served the vault since it opened.
+//! A `never` lets a backend pay again, so it must be true of the past as well. A record that replaced a lost one
+//! cannot know that: the fleet may have freed a reference which the lost one paid, and any decision may be its second.
+//! An original record knows it of a stop, of its own promises, and of what has opened under its key since its birth.
+//!
+//! Where the gate cannot know, it still binds the reference, so that nobody gets it paid by opening it again.
 
 use crate::gate::Gate;
 use crate::rules::Case;
@@ -12,6 +15,8 @@ use quorate_policy::Transfer;
 use quorate_protocol::Reference;
 use quorate_protocol::reply::Outcome;
 
+const DOUBT: &str = "a record that the gate has lost, or an earlier gate, may have served it";
+
 impl Gate {
     /// For a decision on which the gate can no longer vote. Nothing if it is an approval that may be paid.
     pub(crate) fn ending(&mut self, case: &Case, reference: &Reference) -> Result<Option<Verdict>> {
@@ -20,10 +25,9 @@ impl Gate {
         let is_promised = self.vaults[vault].promises.contains_key(id);
         // A rule that ends with no single member has lost its gate, and nobody pays under it.
         let is_own = is_promised || last.is_none_or(|it| self.member_keys.contains(&it));
-        let birth = self.context.birth;
         // Under a rule that ends with no key of this token, an earlier gate may have paid. So the date counts too.
-        let is_original = !birth.replaces || planted!("gate-dates-a-lost-record");
-        let is_sure = is_promised || is_own && is_original && certificate.opened_ms >= birth.at_ms;
+        let is_served_here = is_promised
+            || is_own && self.is_original() && certificate.opened_ms >= self.context.birth.at_ms;
 
         let verdict = if let Some(fate) = self.fate(*vault, reference)? {
             Verdict::Sealed(fate.into())
@@ -40,10 +44,10 @@ impl Gate {
             Verdict::Dropped
         } else if certificate.outcome == Outcome::Rejected {
             // So it has here. But in a later generation, people can reject what a lost one had approved.
-            let is_unpaid = is_sure || sight.is_in_generation_of(&open.terms);
-            if is_unpaid { Verdict::Dropped } else { Verdict::Unknown }
-        } else if !is_sure {
-            Verdict::Unknown
+            let is_unpaid = is_served_here || sight.is_in_generation_of(&open.terms);
+            if is_unpaid { Verdict::Dropped } else { self.bar(case, reference, DOUBT.into())? }
+        } else if !is_served_here {
+            self.bar(case, reference, DOUBT.into())?
         } else if let Some(why) = self.why_never(case) {
             self.give_up(case, reference, why)?
         } else {
@@ -89,7 +93,26 @@ impl Gate {
     }
 
     fn give_up(&mut self, case: &Case, reference: &Reference, why: String) -> Result<Verdict> {
+        if !self.is_original() && !planted!("new-record-vouches-for-a-reference") {
+            let doubt = "a record that the gate has lost may have served an earlier decision";
+            return self.bar(
+                case,
+                reference,
+                format!("{doubt}. This one is not paid, since {why}"),
+            );
+        }
         let voucher = self.vouch(case.vault, reference, case.id, None)?;
         self.seal(case.vault, reference, Fate::Never { why, voucher })
+    }
+
+    fn bar(&mut self, case: &Case, reference: &Reference, why: String) -> Result<Verdict> {
+        if planted!("gate-forgets-what-it-cannot-vouch-for") {
+            return Ok(Verdict::Sealed(Fate::Unknown { why }.into()));
+        }
+        self.seal(case.vault, reference, Fate::Unknown { why })
+    }
+
+    fn is_original(&self) -> bool {
+        !self.context.birth.replaces || planted!("gate-dates-a-lost-record")
     }
 }

@@ -93,6 +93,7 @@ impl Gate {
         let Some(key) = self.present_key(vault) else { return Ok(fate) };
         let vouchers = match &mut fate {
             Fate::Never { voucher, .. } => vec![voucher],
+            Fate::Unknown { .. } => Vec::new(),
             Fate::Signed(payment) => {
                 payment.transactions.iter_mut().map(|it| &mut it.voucher).collect()
             }
@@ -161,6 +162,7 @@ impl Gate {
         let attested = challenge.check(attestation, &context.roster.learned(), &context.verifier);
         let attested =
             attested.map_err(|why| refused(format!("the attestation does not count: {why}")))?;
+        vault.note_generation(&attested);
         let clear = survivable(vault.read(&attested, context))?;
         let sight = Sight::of(&attested, &vault.key, &clear);
         sight.iter().try_for_each(|it| vault.note(*it, context))?;
@@ -192,6 +194,7 @@ impl Gate {
             network: self.context.roster.learned().trust.network,
             keys: self.member_keys.clone(),
             accounts: self.vaults.values().map(account).collect(),
+            birth: self.context.birth,
         }
     }
 }

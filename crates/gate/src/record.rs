@@ -227,16 +227,22 @@ impl Record {
 
     pub(crate) fn fate(&self, genesis: Hash, reference: &Reference) -> Result<Option<Fate>> {
         let sql = "SELECT json FROM fates WHERE genesis = ? AND reference = ?";
-        Ok(self.all(sql, params![genesis.0, reference.as_str()])?.pop())
+        match self.all(sql, params![genesis.0, reference.as_str()])?.pop() {
+            None => self.fact(&name_of_unknown(genesis, reference)),
+            sealed => Ok(sealed),
+        }
     }
 
     /// Binds a reference for good.
     pub(crate) fn seal(&self, genesis: Hash, reference: &Reference, fate: &Fate) -> Result<()> {
+        self.needs_mark.set(true);
         let (chain, nonce) = match fate {
             Fate::Signed(it) => (Some(it.cost.movement.chain as i64), Some(it.nonce as i64)),
             Fate::Never { .. } => (None, None),
+            Fate::Unknown { .. } => {
+                return self.set_fact(&name_of_unknown(genesis, reference), fate);
+            }
         };
-        self.needs_mark.set(true);
         let sql = match planted!("gate-forgets-references") {
             false => "INSERT INTO fates VALUES (?, ?, ?, ?, ?)",
             true => "REPLACE INTO fates VALUES (?, ?, ?, ?, ?)",
@@ -314,4 +320,9 @@ impl Record {
         let read: Result<_> = rows.map(|json| Ok(serde_json::from_str(&json?)?)).collect();
         read.context("cannot read the record")
     }
+}
+
+/// Such a fate is kept among the facts, since release 0.10.0 would fail on it among the others.
+fn name_of_unknown(genesis: Hash, reference: &Reference) -> String {
+    format!("unknown {genesis} {}", reference.as_str())
 }

@@ -31,7 +31,7 @@ use std::sync::Arc;
 /// No account has sent more transactions. It bounds the nonce that a new record takes from the relay.
 const MAX_FIRST_NONCE: u64 = 1 << 40;
 
-/// A decision that the gate has approved. Its charges are reserved until its deadline.
+/// A decision that the gate has approved. Its charges are reserved until its deadline, or the end of its generation.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Promise {
     pub id: Id,
@@ -44,6 +44,9 @@ pub(crate) struct Promise {
     /// Who had approved it when that wait began. Release 0.10.0 did not keep them.
     #[serde(default)]
     approvers: Option<Vec<PublicKey>>,
+    /// The id of the generation that its open names. Release 0.10.0 did not keep it.
+    #[serde(default)]
+    generation_id: Option<GenerationId>,
     /// Only release 0.10.0 reads it, after an operator has gone back. It takes a wait as served only in this generation.
     life: (Generation, Option<GenerationId>),
 }
@@ -96,7 +99,10 @@ impl Gate {
 
     /// What the promises of all vaults reserve, apart from that of one decision.
     pub(crate) fn reserved(&self, except: Option<Id>) -> Vec<&Charges> {
-        let promises = self.vaults.values().flat_map(|it| it.promises.values());
+        let promises = self.vaults.values().flat_map(|vault| {
+            let is_live = |it: &&Promise| vault.generation.is_none_or(|now| it.is_of(now));
+            vault.promises.values().filter(is_live)
+        });
         let others = promises
             .filter(|it| Some(it.id) != except && !self.context.clock.is_past(it.deadline_ms));
         others.map(|it| &it.charges).filter(|_| !planted!("gate-reserves-nothing")).collect()
@@ -117,6 +123,9 @@ impl Gate {
             None => {}
             Some(Fate::Signed(it)) => {
                 return Err(refused(format!("its reference was paid as decision {}", it.id)));
+            }
+            Some(Fate::Unknown { why }) => {
+                return Err(refused(format!("its reference is closed, since {why}")));
             }
             Some(Fate::Never { why, .. }) => {
                 return Err(refused(format!("its reference is never paid, since {why}")));
@@ -165,6 +174,7 @@ impl Gate {
             charges,
             wait_ms,
             approvers: Some(approvers),
+            generation_id: open.terms.generation_id,
             life: NO_LIFE,
         };
         if has_served {
@@ -298,11 +308,24 @@ impl Promise {
     /// Whether those who had approved it for its whole wait still meet its rule. A thief could otherwise keep the
     /// gate's vote until a revoked approval had been made up for, and stoppers would get no time after that.
     pub fn is_backed(&self, case: &Case, vault: &Vault) -> bool {
-        let approvers = self
-            .approvers
-            .as_ref()
-            .filter(|_| self.wait_ms > 0 && !planted!("gate-forgets-who-waited"));
-        approvers.is_none_or(|it| vault.held_for_good(&as_if_approved(case, it)).is_none())
+        if self.wait_ms == 0 || planted!("gate-forgets-who-waited") {
+            return true;
+        }
+        match &self.approvers {
+            Some(approvers) => vault.held_for_good(&as_if_approved(case, approvers)).is_none(),
+            // Release 0.10.0 wrote it last. The wait may have rested on any who have approved.
+            None => {
+                let is_sound = |it: &Endorsement| !vault.has_disowned(&case.certificate, it.key);
+                case.certificate.approvals.iter().all(is_sound)
+                    || planted!("gate-trusts-an-old-promise")
+            }
+        }
+    }
+
+    /// The gate pays it in no other generation, and a fleet that has lost it cannot show how it ended.
+    fn is_of(&self, (number, id): (Generation, Option<GenerationId>)) -> bool {
+        self.id.generation() == number && self.generation_id.is_none_or(|it| Some(it) == id)
+            || planted!("lost-approval-keeps-its-share")
     }
 }
 

@@ -46,6 +46,8 @@ pub(crate) struct Vault {
     /// The key whose vouchers count.
     pub gate_key: Option<PublicKey>,
     pub promises: BTreeMap<Id, Promise>,
+    /// Its shard's, by the last read.
+    pub generation: Option<(Generation, Option<GenerationId>)>,
     /// It is not in the record, so every wait starts again with the gate.
     calm: Option<Calm>,
 }
@@ -112,7 +114,16 @@ impl Vault {
         let promises = record.promises(key.genesis)?.into_iter().map(|it| (it.id, it)).collect();
         let (gate_key, (epochs, leavers, policies)) =
             (record.gate_key(key.genesis)?, Default::default());
-        Ok(Self { key, epochs, leavers, policies, gate_key, promises, calm: None })
+        Ok(Self {
+            key,
+            epochs,
+            leavers,
+            policies,
+            gate_key,
+            promises,
+            generation: None,
+            calm: None,
+        })
     }
 
     pub fn head(&self) -> Option<&Arc<Epoch>> {
@@ -218,6 +229,12 @@ impl Vault {
             .filter(|_| !planted!("gate-ignores-revoked-keys"))
     }
 
+    /// Whether a key has been revoked, or has left in a freeze, since a decision opened.
+    pub fn has_disowned(&self, certificate: &Certificate, key: PublicKey) -> bool {
+        self.head().is_some_and(|it| it.has_revoked(&key))
+            || self.leavers.keys().get(&key).is_some_and(|it| *it > certificate.epoch.number())
+    }
+
     /// Takes in a node's fresh word for the vault, and refuses unless that clears it.
     pub fn read(&self, attested: &Attested, context: &Context) -> Result<Clear, Stop> {
         let AssetKey { vault, genesis, .. } = self.key;
@@ -249,7 +266,12 @@ impl Vault {
         Ok(Clear { epoch: head.hash(), permit })
     }
 
-    /// Counts a read that the shard has answered towards the waits, and drops what is long over by its time.
+    pub fn note_generation(&mut self, attested: &Attested) {
+        let live = attested.of(self.key.vault).filter(|it| it.genesis == self.key.genesis);
+        self.generation = live.map(|it| (it.generation, it.generation_id)).or(self.generation);
+    }
+
+    /// Counts a read that the shard has answered towards the waits, and drops what is long over by both clocks.
     pub fn note(&mut self, sight: Sight, context: &Context) -> Result<()> {
         if let Ok(Clear { epoch, .. }) = *sight.clear {
             let now_ms = context.clock.now().uptime_ms;
@@ -263,7 +285,12 @@ impl Vault {
                 if planted!("gate-waits-blind") { gap_ms } else { gap_ms.min(PERMIT_MS) };
             calm.waits.retain(|_, it| sight.now_ms < it.deadline_ms);
         }
-        self.drop_promises(&context.record, |it| sight.now_ms >= it.deadline_ms + PROMISE_KEPT_MS)
+        self.drop_promises(&context.record, |it| {
+            let until_ms = it.deadline_ms + PROMISE_KEPT_MS;
+            sight.now_ms >= until_ms
+                && (context.clock.is_past(until_ms)
+                    || planted!("gate-drops-a-promise-by-one-clock"))
+        })
     }
 
     /// How long a decision has waited in the present calm, and on whose approvals. Its wait begins with the first

@@ -4,7 +4,6 @@ use crate::lane::Lane;
 use crate::offering::{Offers, offers};
 use crate::relay::{Event, Pace};
 use crate::sending::Books;
-use crate::status::NOT_IN_THE_RECORD;
 use anyhow::Result;
 use futures_util::future::join_all;
 use quorate_gate_api::{Fate, MAX_BATCH, Offer, Owed, Verdict};
@@ -48,6 +47,8 @@ pub(crate) struct Tracked {
     is_owed: bool,
     /// Whether the gate has sealed its reference while it is still listed as open.
     is_sealed: bool,
+    /// Whether the cluster has no certificate for it, so that nobody can get it paid.
+    is_lost: bool,
     opener: Option<Name>,
     /// When it was first seen, or last tried.
     queued: Instant,
@@ -96,11 +97,14 @@ impl Decider {
             (_, true) => Pace::Idle,
         };
         due.truncate(MAX_BATCH);
-        let (certificates, mut outcome) = self.fetch(due).await;
-        if certificates.is_empty()
-            && let Some((id, _)) = self.tracked.iter().find(|(_, it)| it.waits)
-        {
-            lane.courier.read_for_waits(*id).await?;
+        let (certificates, mut outcome) = self.fetch(&due).await;
+        if certificates.is_empty() {
+            if let Some((id, _)) = self.tracked.iter().find(|(_, it)| it.waits) {
+                lane.courier.read_for_waits(*id).await?;
+            } else if due.iter().any(|id| self.tracked.get(id).is_some_and(|it| it.is_lost)) {
+                // The read shows the gate the shard's generation, which frees what a lost approval has reserved.
+                lane.courier.act(Vec::new(), Vec::new()).await?;
+            }
         }
         if offers.is_empty() && self.asking.is_empty() {
             offers = self.ask_for_offers(&certificates, &owed).await?;
@@ -190,6 +194,7 @@ impl Decider {
                 open: None,
                 is_owed: false,
                 is_sealed: false,
+                is_lost: false,
                 opener: open.get(id).map(|it| it.opener),
                 queued: now,
                 next_look: None,
@@ -204,20 +209,20 @@ impl Decider {
                 // A reason from before it was ripe has not been logged.
                 (it.next_look, it.why) = (None, None);
             }
-            it.ripe_since =
-                (it.is_ripe() && !it.is_sealed).then(|| it.ripe_since.unwrap_or_else(Instant::now));
+            let is_held_up = it.is_ripe() && !it.is_sealed && !it.is_lost;
+            it.ripe_since = is_held_up.then(|| it.ripe_since.unwrap_or_else(Instant::now));
         }
         Ok(())
     }
 
     /// Each of them goes to the back of the queue, whatever comes of it. One that fails holds up no other.
-    async fn fetch(&mut self, ids: Vec<Id>) -> (Vec<Certificate>, Result<()>) {
+    async fn fetch(&mut self, ids: &[Id]) -> (Vec<Certificate>, Result<()>) {
         let (client, vault) = (&self.lane.relay.client, self.lane.account.vault);
         let fetched = join_all(ids.iter().map(|id| client.certificate(vault, *id))).await;
         let (mut certificates, mut outcome, now) = (Vec::new(), Ok(()), Instant::now());
-        for (id, answer) in ids.into_iter().zip(fetched) {
+        for (&id, answer) in ids.iter().zip(fetched) {
             let tracked = self.tracked.get_mut(&id).expect("only what is tracked is due");
-            tracked.queued = now;
+            (tracked.queued, tracked.is_lost) = (now, matches!(answer, Err(Failure::Refused(_))));
             match answer {
                 Ok(certificate) => {
                     tracked.reference.clone_from(&certificate.open.body.reference);
@@ -292,7 +297,6 @@ impl Decider {
             Verdict::Held(why) => {
                 self.hold(id, offer.cloned().and_then(Result::err).unwrap_or(why), HELD)
             }
-            Verdict::Unknown => self.hold(id, NOT_IN_THE_RECORD.into(), HOPELESS),
             Verdict::Dropped if outcome == Outcome::Open => {
                 self.hold(id, "the gate is not the last clause of its rule".into(), HOPELESS);
             }
@@ -313,6 +317,14 @@ impl Decider {
                         if is_news {
                             self.log(id, "never", Some(why));
                         }
+                    }
+                    Fate::Unknown { why } if is_news => {
+                        if outcome == Outcome::Approved && is_owed {
+                            let text =
+                                format!("the approved decision {id} is given up, since {why}");
+                            relay.alarm(vault, &text);
+                        }
+                        self.log(id, "unknown", Some(why));
                     }
                     _ => {}
                 }

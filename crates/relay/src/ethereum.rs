@@ -10,7 +10,7 @@ use quorate_gate_api::{Bid, TransactionHash};
 use quorate_planted::planted;
 use quorate_policy::{Address, Units};
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -31,6 +31,8 @@ pub struct Ethereum {
     pub(crate) confirmations: Option<u64>,
     /// The highest blocks that have been shown to be final.
     pub(crate) finals: std::sync::Mutex<BTreeSet<Block>>,
+    /// The hashes of the parents of recent blocks.
+    pub(crate) parents: std::sync::Mutex<BTreeMap<Block, [u8; 32]>>,
     head: Shared<Header>,
     finalized: Shared<Header>,
     market: Shared<Market>,
@@ -106,6 +108,7 @@ impl Ethereum {
             line: Line::new(node),
             confirmations: None,
             finals: Default::default(),
+            parents: Default::default(),
             head: Shared(None.into()),
             finalized: Shared(None.into()),
             market: Shared(None.into()),

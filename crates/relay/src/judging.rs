@@ -14,9 +14,11 @@ use std::time::Duration;
 
 /// The topic of the event `Transfer(address,address,uint256)`.
 const TRANSFER: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
-/// How many of a block's descendants are followed. A back end on a shorter dead fork is found out.
+/// How far the final block's ancestors are followed. Within that, no back end can make a dead fork pass.
+const ANCESTORS: u64 = 256;
+/// For an older block, how many of its descendants are followed instead.
 const DESCENDANTS: u64 = 8;
-/// How many final blocks are remembered, to save those calls.
+/// How many final blocks are remembered, and how many parents, to save those calls.
 const FINALS_KEPT: usize = 1 << 14;
 
 /// How a signed payment stands.
@@ -115,6 +117,42 @@ impl Ethereum {
         if planted!("relay-takes-a-dead-fork") || planted!("relay-takes-an-orphaned-receipt") {
             return Ok(true);
         }
+        let is_near = anchor.number - block.number <= ANCESTORS;
+        let is_final = match is_near && !planted!("relay-takes-a-long-dead-fork") {
+            true => self.ancestor(anchor, block.number).await? == Some(block),
+            false => self.has_descendants(block, anchor).await?,
+        };
+        let mut finals = self.finals.lock().expect(POISON);
+        finals.extend(is_final.then_some(block));
+        if finals.len() > FINALS_KEPT {
+            finals.pop_first();
+        }
+        Ok(is_final)
+    }
+
+    /// Nothing if a back end lacks a block on the way. The next call goes on from there.
+    async fn ancestor(&self, mut block: Block, height: u64) -> Result<Option<Block>> {
+        while block.number > height {
+            let known = self.parents.lock().expect(POISON).get(&block).copied();
+            let hash = match known {
+                Some(hash) => hash,
+                None => {
+                    let found = self.at_height(block.number).await?;
+                    let Some(it) = found.filter(|it| it.block == block) else { return Ok(None) };
+                    let mut parents = self.parents.lock().expect(POISON);
+                    parents.insert(block, it.parent);
+                    if parents.len() > FINALS_KEPT {
+                        parents.pop_first();
+                    }
+                    it.parent
+                }
+            };
+            block = Block { number: block.number - 1, hash };
+        }
+        Ok(Some(block))
+    }
+
+    async fn has_descendants(&self, block: Block, anchor: Block) -> Result<bool> {
         let mut top = block;
         while top.number < anchor.number.min(block.number + DESCENDANTS) {
             match self.at_height(top.number + 1).await? {
@@ -122,13 +160,7 @@ impl Ethereum {
                 _ => return Ok(false),
             }
         }
-        let is_final = top.number < anchor.number || top == anchor;
-        let mut finals = self.finals.lock().expect(POISON);
-        finals.extend(is_final.then_some(block));
-        if finals.len() > FINALS_KEPT {
-            finals.pop_first();
-        }
-        Ok(is_final)
+        Ok(top.number < anchor.number || top == anchor)
     }
 }
 

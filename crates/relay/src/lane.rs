@@ -3,7 +3,7 @@
 
 use crate::deciding::Decider;
 use crate::gate::ask;
-use crate::relay::{Event, POISON, Pace, Relay};
+use crate::relay::{Event, Pace, Relay};
 use crate::sending::{Books, Sender};
 use crate::stops::Search;
 use crate::teaching::Courier;
@@ -11,9 +11,9 @@ use anyhow::{Context, Result, anyhow};
 use quorate_crypto::PublicKey;
 use quorate_gate_api::{Account, Bid, Payment, Request, TransactionHash, Verdict};
 use quorate_policy::Address;
-use quorate_protocol::{Config, Id, Reference};
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use quorate_protocol::{Config, Reference};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -32,8 +32,8 @@ pub(crate) struct Lane {
     pub account: Account,
     /// It is [`NO_CHAIN`] until the Ethereum node has answered, and the lane is then replaced.
     pub chain: u64,
-    /// The decisions that the inbox has told of since the last round of showing began.
-    pub noticed: Mutex<Vec<Id>>,
+    /// Whether the last request for its shard's feed was answered.
+    pub hears_endings: AtomicBool,
     /// Wakes the task that shows decisions.
     pub decisions: Notify,
     /// Wakes the task that sends payments.
@@ -45,9 +45,9 @@ pub(crate) struct Lane {
 
 impl Lane {
     pub fn new(relay: Arc<Relay>, account: Account, chain: u64) -> Self {
-        let ((noticed, decisions, payments, epochs), courier) =
+        let ((hears_endings, decisions, payments, epochs), courier) =
             (Default::default(), Courier::new(relay.clone(), account.vault));
-        Self { relay, account, chain, noticed, decisions, payments, epochs, courier }
+        Self { relay, account, chain, hears_endings, decisions, payments, epochs, courier }
     }
 
     /// The gate outlasts a rollback of the fleet only with what it had learned before, so it learns while idle too.
@@ -56,6 +56,7 @@ impl Lane {
         let (vault, mut search, mut trouble) = (self.account.vault, Search::default(), None);
         let mut lack = None;
         loop {
+            let has_heard = self.hears_endings.load(Relaxed);
             let taught = self.courier.catch_up().await;
             let searched = async {
                 let live = self.relay.client.committee(vault).await?;
@@ -70,7 +71,7 @@ impl Lane {
                 done.as_ref().err(),
                 &format!("the gate has caught up with {vault}"),
             );
-            self.post_lessons(done.is_ok());
+            self.post_lessons(done.is_ok() && has_heard && self.hears_endings.load(Relaxed));
             _ = timeout(if done.is_ok() { IDLE } else { 4 * BUSY }, self.epochs.notified()).await;
         }
     }
@@ -96,16 +97,10 @@ impl Lane {
         let (vault, mut decider, mut trouble) =
             (self.account.vault, Decider::new(self.clone()), None);
         loop {
-            let mut unseen = std::mem::take(&mut *self.noticed.lock().expect(POISON));
-            unseen.retain(|id| !decider.tracked.contains_key(id));
             let pace = decider.round().await.context(vault);
-            unseen.retain(|id| !decider.tracked.contains_key(id));
-            // A decision that has opened and ended between two good rounds is found only by the search.
-            let has_recovered = pace.is_ok() && trouble.is_some();
-            if has_recovered {
+            // The gate may have restarted, and must then be given the chain again.
+            if pace.is_ok() && trouble.is_some() {
                 self.post_lessons(false);
-            }
-            if has_recovered || pace.is_ok() && !unseen.is_empty() {
                 self.epochs.notify_one();
             }
             let cure = format!("{vault} is served again");

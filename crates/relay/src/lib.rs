@@ -27,6 +27,7 @@ pub mod ethereum;
 mod gate;
 mod judging;
 mod lane;
+mod listening;
 mod monitor;
 mod node;
 mod offering;

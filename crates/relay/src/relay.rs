@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-/// Between the checks that the gate and the Ethereum node are there, and that the gate has the same vaults.
+/// Between the checks that the gate and the Ethereum node are there, and that the gate has the same vaults and record.
 const PULSE: Duration = Duration::from_secs(2);
 
 /// How a relay sends.
@@ -129,7 +129,7 @@ impl Relay {
             }
             let overview = self.overview().await;
             let failure = overview.as_ref().err().or(answer.as_ref().err());
-            self.counts.is_connected.store(failure.is_none(), Relaxed);
+            let is_connected = failure.is_none();
             self.tell_change(&mut trouble, failure, "the gate and the Ethereum node answer");
             let found = overview.ok().map(|it| (it, chain));
             if let Some((overview, chain)) = found.filter(|it| serving.as_ref() != Some(it)) {
@@ -137,6 +137,7 @@ impl Relay {
                     overview.network == self.client.trust().network,
                     "the gate trusts another network than this cluster file's"
                 );
+                self.counts.is_connected.store(false, Relaxed);
                 tasks.shutdown().await;
                 self.boards.lock().expect(POISON).clear();
                 self.counts.chain.store(chain, Relaxed);
@@ -149,6 +150,7 @@ impl Relay {
                     .note(&format!("vaults to relay for {place}: {}", overview.accounts.len()));
                 serving = Some((overview, chain));
             }
+            self.counts.is_connected.store(is_connected, Relaxed);
             tasks.try_join_next().transpose().context("a task of the relay has failed")?;
             sleep(PULSE).await;
         }
@@ -170,6 +172,7 @@ impl Relay {
                 tasks.spawn(lane.send());
             }
         }
+        tasks.spawn(self.clone().follow_endings(lanes.clone()));
         let (relay, mut inbox) = (self.clone(), self.client.follow_inbox(&overview.keys));
         tasks.spawn(async move {
             let mut trouble = None;
@@ -187,13 +190,7 @@ impl Relay {
                 };
                 for notice in notices {
                     let vault = match notice {
-                        Notice::Decision(it) => {
-                            let open = &it.open.body;
-                            if let Some(lane) = lanes.get(&open.committee) {
-                                lane.noticed.lock().expect(POISON).push(open.id());
-                            }
-                            open.committee
-                        }
+                        Notice::Decision(it) => it.open.body.committee,
                         Notice::Epoch(it) => {
                             lanes.get(&it.committee()).inspect(|it| it.epochs.notify_one());
                             it.committee()

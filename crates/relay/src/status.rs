@@ -23,8 +23,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(30);
-pub(crate) const NOT_IN_THE_RECORD: &str =
-    "a record that the gate has lost, or an earlier gate, may have served it";
 
 /// What has become of a reference.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -266,6 +264,9 @@ impl Relay {
         }
         Ok(match fate.map(|it| *it) {
             None => status,
+            Some(Fate::Unknown { why }) => {
+                Status { state: State::Unknown, why: Some(why), ..status }
+            }
             Some(Fate::Never { why, voucher }) => Status {
                 state: State::Never,
                 why: Some(why),
@@ -331,9 +332,6 @@ impl Relay {
                     bail!("the gate cannot tell for now: {held}")
                 }
                 Some(Verdict::Held(held)) if !is_tracked => why = Some(held),
-                Some(Verdict::Unknown) => {
-                    (status.state, why) = (State::Unknown, Some(NOT_IN_THE_RECORD.into()))
-                }
                 _ => {}
             }
         }

@@ -1,7 +1,8 @@
 //! Shows the gate every stop in a vault's history, since the fleet may lose a stop and the gate does not.
 //!
 //! The relay sees most stops as the end of a decision that it tracks. This finds the others, such as those from a
-//! time when it was down. It keeps its place only in memory, so no earlier relay can have hidden a stop from it.
+//! time when it was down, and the feed of outcomes says when to look. It keeps its place only in memory, so no earlier
+//! relay can have hidden a stop from it.
 
 use crate::gate::ask;
 use crate::lane::Lane;
@@ -82,13 +83,17 @@ async fn show(lane: &Lane, view: &DecisionView) -> Result<()> {
             bail!("the gate has not taken in the end of decision {id}: {why}")
         }
         Some(Verdict::Sealed(fate)) => {
-            let Fate::Never { why, .. } = *fate else { return Ok(()) };
+            let (action, why) = match *fate {
+                Fate::Never { why, .. } => ("never", why),
+                Fate::Unknown { why } => ("unknown", why),
+                Fate::Signed(_) => return Ok(()),
+            };
             let (reference, why) = (view.reference.clone(), Some(why));
             relay.host.event(&Event {
                 committee: vault,
                 id,
                 reference,
-                action: "never",
+                action,
                 why,
                 transaction: None,
             });

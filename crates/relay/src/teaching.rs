@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// A read that takes longer is of no use to the gate.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
+/// How many other nodes are asked at once, if one's read lacks the decisions.
+const MOST_DETOURS: usize = 4;
 
 /// Carries the fleet's word for one vault to the gate.
 pub(crate) struct Courier {
@@ -60,6 +62,7 @@ impl Courier {
         let (relay, vault) = (&self.relay, self.vault);
         let captured =
             Vec::from_iter(decisions.iter().filter_map(|(it, _)| it.epoch.config().policy));
+        let mut detours = 0..MOST_DETOURS;
         loop {
             let standing = self.standing().await?;
             // If a document cannot be found, the gate holds the decisions that need it, and says why.
@@ -68,6 +71,10 @@ impl Courier {
             let nonce = ask!(relay.gate, Request::Challenge, Challenge);
             let elsewhere = self.wants_another_node.swap(true, Relaxed);
             let attestation = self.attest(nonce, ids.clone(), elsewhere).await?;
+            // A node of release 0.10.0 attests no decision, and another may.
+            if !ids.is_empty() && attestation.decisions.is_none() && detours.next().is_some() {
+                continue;
+            }
             if !self.has_news(&attestation, &standing) {
                 let act = Act { vault, attestation, decisions, raises };
                 let verdicts = ask!(relay.gate, Request::Act(act.into()), Verdicts);

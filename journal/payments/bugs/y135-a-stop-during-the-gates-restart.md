@@ -15,3 +15,4 @@
 **Cost.** One more search for each vault whose rounds have failed, and one for each decision that ends before a round sees it. A search reads only the recent end of the history.
 
 **What is left to the search every 30 s.** By reading, two cases are: a decision that ends before any node has told the inbox of it, and a stop that the gate answers with a hold, which the round then forgets. Neither has been reproduced.
+[Y301](y301-the-relay-missed-a-stop-in-a-short-stall.md) later did that for the first, and its fix covers both.

@@ -11,3 +11,11 @@
 **Cost.** One more call for each receipt, and up to eight for a block that is not yet known to be final. An odd token needs a person, as does a payment whose receipt is gone. `quorate payment --wait` waits out a missing receipt, since it may only be late.
 
 **Test.** `a_hostile_ethereum_node_costs_only_time` in [`relayed.rs`](../../../crates/gate/tests/thief/relayed.rs). With the old rules planted, it fails at seed 0 for the orphaned receipt, 3 for the amount, 4 for the missing event and 6 for the used nonce. The tester's four scripts now exit with 0.
+
+## The rest: a dead fork of over eight blocks
+
+The relay followed only eight descendants, so one back end on a longer dead fork could still give a final answer. It now follows the parents' hashes down from the final block, if that is at most 256 blocks later. No back end can fake those. `a_recent_dead_fork_of_any_length_gives_no_final_answer` fails without that. It was not shown on a real provider.
+
+**Cost,** calculated. One call for each block between a payment and the final one, which all payments share. That is at most 256 in a row, or 13 s at 50 ms each.
+
+**Still open** for a payment that is first asked about over 256 blocks after it became final, as after the relay's restart, or on a rollup whose final block jumps further. A proof needs every header between, which is millions for last year's. A contract can read only the last 8,191 hashes, and nodes prune the older states that would lead further. `an_old_dead_fork_gives_no_final_answer` is expected to fail.

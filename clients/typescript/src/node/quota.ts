@@ -47,7 +47,7 @@ export function isQuota(answer: Partial<ErrorBody> | undefined): boolean {
 
 /** An approval of a decision must follow its last check at once, so none is sent late. */
 function servesARemoval(write: Write): boolean {
-  if ("vote" in write) return write.vote.subject === "proposal" || write.vote.choice === "reject";
+  if ("vote" in write) return write.vote.subject === "proposal" || write.vote.choice !== "approve";
   return "report" in write || "propose" in write || "enact" in write;
 }
 

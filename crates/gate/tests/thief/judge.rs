@@ -58,7 +58,7 @@ pub struct Judge {
     pub nonces: BTreeMap<(usize, u64), Id>,
     /// The decisions that the gate has approved.
     pub promised: BTreeSet<Id>,
-    /// The references whose stops the present record has been shown.
+    /// The references whose stops the present record has been shown, or that it has called unknown.
     pub stopped: BTreeSet<(usize, Reference)>,
     rejected: BTreeSet<Id>,
     /// The reads that the gate was given, and when.
@@ -123,6 +123,10 @@ impl Judge {
         let (reference, sealed) = match fate {
             Fate::Signed(it) => (&it.reference, Some((it.id, it.nonce))),
             Fate::Never { voucher, .. } => (&voucher.reference, None),
+            Fate::Unknown { .. } => {
+                self.cases.insert("unknown");
+                return;
+            }
         };
         let before = self.fates.insert((vault, reference.clone()), sealed);
         assert!(

@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use story::Story;
 
 /// Each of these must have happened in some run, or the seeds have stopped reaching it.
-const CASES: [&str; 23] = [
+const CASES: [&str; 27] = [
     "paid the coin",
     "paid a token",
     "paid after a wait",
@@ -46,6 +46,10 @@ const CASES: [&str; 23] = [
     "died at a vote or a voucher",
     "died after its commit",
     "refused an old record",
+    "reopened a stop that read interrupted",
+    "stopped a forgotten reference",
+    "outlived lost approvals",
+    "outlived fast clocks",
 ];
 
 fn seeds() -> std::ops::Range<u64> {

@@ -5,11 +5,13 @@
 
 use crate::chain::{FINALITY, GWEI, Provider, TokenKind, has_enough_gas};
 use crate::office::{Desk, Office};
-use quorate_relay::ethereum::Ethereum;
+use futures_util::future::BoxFuture;
+use quorate_relay::ethereum::{Ethereum, Node, Trouble};
 use quorate_relay::status::State;
 use quorate_relay::{Books, Sender, offers};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -293,4 +295,57 @@ fn idle_vaults_leave_a_throttled_node_to_a_payment() {
         world.provider.chain().limit = LIMIT;
         world.until("the payment is not told of", 20, World::is_all_told).await;
     });
+}
+
+/// One back end says what is final. All else comes from another, which is on a fork that died after 20 blocks.
+struct Split {
+    final_height: u64,
+}
+
+impl Node for Split {
+    fn request<'a>(
+        &'a self,
+        method: &'a str,
+        params: &'a Value,
+    ) -> BoxFuture<'a, Result<Value, Trouble>> {
+        let hash = |height: u64| format!("{:#066x}", height);
+        let header = |height: u64, fork: u64| {
+            let (hash, parent) = (hash(fork + height), hash(fork + height - 1));
+            json!({"number": format!("{height:#x}"), "hash": hash, "parentHash": parent})
+        };
+        let answer = match (method, params[0].as_str().unwrap()) {
+            ("eth_getTransactionReceipt", _) => {
+                json!({"blockNumber": "0x1", "blockHash": hash(1), "status": "0x0"})
+            }
+            (_, "finalized") => header(self.final_height, 1 << 32),
+            (_, height) => match u64::from_str_radix(&height[2..], 16).unwrap() {
+                height @ ..=20 => header(height, 0),
+                height => header(height, 1 << 32),
+            },
+        };
+        Box::pin(async { Ok(answer) })
+    }
+}
+
+fn state_on_a_dead_fork(final_height: u64) -> State {
+    run(async {
+        let mut world = World::new(0, TokenKind::Plain, None);
+        world.office().approve(0, 1, "ETH");
+        world.blocks(2).await;
+        let payment = world.office().payments(0, 0).remove(0);
+        Ethereum::of(Split { final_height }).judge(&payment, Duration::ZERO).await.unwrap().state
+    })
+}
+
+#[test]
+fn a_recent_dead_fork_of_any_length_gives_no_final_answer() {
+    for final_height in [15, 21, 200] {
+        assert_eq!(state_on_a_dead_fork(final_height), State::Mined);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug Z6")]
+fn an_old_dead_fork_gives_no_final_answer() {
+    assert_eq!(state_on_a_dead_fork(300), State::Mined, "open bug Z6");
 }

@@ -73,6 +73,12 @@ impl Story {
             self.step();
         }
         self.check_that_it_still_pays();
+        self.lose_approvals();
+        self.lose_a_late_stop();
+        if self.chance(2) {
+            self.stop_a_forgotten_reference();
+        }
+        self.speed_the_shards_clocks();
         self.judge.cases
     }
 
@@ -587,7 +593,7 @@ impl Story {
             decisions: certificates.iter().map(|it| (it.clone(), Some(offer))).collect(),
             raises: raises.into_iter().map(|it| (it, fees(&mut self.rng))).collect(),
         };
-        let (now_ms, mut owed) = (self.fleet.now(), self.owed());
+        let (now_ms, mut owed) = (self.fleet.now(), self.owed(read.view.generation_id));
         self.judge.note_read(vault, now_ms, read);
         let verdicts = match self.machine.call(&self.fleet, api::Request::Act(act.into())) {
             Some(Ok(api::Reply::Verdicts(verdicts))) => verdicts,
@@ -611,10 +617,6 @@ impl Story {
                     self.votes.push((**vote).clone());
                 }
                 Verdict::Sealed(fate) => self.judge_fate(vault, fate, read),
-                Verdict::Unknown => {
-                    assert!(self.has_lost_record, "an original record does not know");
-                    self.judge.cases.insert("unknown");
-                }
                 Verdict::Held(why) if why.contains("would pass the limit") => {
                     let case = if id.is_some() { "held by a limit" } else { "a limit kept a cap" };
                     self.judge.cases.insert(case);
@@ -624,7 +626,9 @@ impl Story {
             if let (Some(id), Verdict::Sealed(_) | Verdict::Dropped) = (id, verdict) {
                 let reference = &self.judge.decisions[&id].open.reference;
                 owed.retain(|it| self.judge.decisions[it].open.reference != *reference);
-                let is_stop = certificate.is_some_and(|it| it.stopper().is_some());
+                let is_stop = certificate.is_some_and(|it| {
+                    it.withdrawal.as_ref().is_some_and(|by| by.key != it.open.body.opener)
+                }) || matches!(verdict, Verdict::Sealed(it) if matches!(**it, Fate::Unknown { .. }));
                 self.judge
                     .stopped
                     .extend(reference.clone().filter(|_| is_stop).map(|it| (vault, it)));
@@ -634,14 +638,18 @@ impl Story {
     }
 
     /// The promises of both vaults that still reserve their amounts.
-    fn owed(&mut self) -> BTreeSet<Id> {
+    fn owed(&mut self, generation_id: Option<GenerationId>) -> BTreeSet<Id> {
         let gate_ms = self.machine.time_of_day(&self.fleet);
         let all =
             [0, 1].map(|vault| self.standing(vault).owed).concat().into_iter().map(|it| it.id);
-        all.filter(|id| gate_ms < self.judge.decisions[id].open.terms.deadline_ms).collect()
+        let reserves =
+            |terms: &Terms| gate_ms < terms.deadline_ms && terms.generation_id == generation_id;
+        all.filter(|id| reserves(&self.judge.decisions[id].open.terms)).collect()
     }
 
     fn judge_fate(&mut self, vault: usize, fate: &Fate, read: &Read) {
+        let knows = !matches!(fate, Fate::Unknown { .. });
+        assert!(knows || self.has_lost_record, "an original record does not know");
         let is_new = matches!(fate, Fate::Signed(it) if !self.judge.is_paid(it.id));
         self.judge.fate(
             vault,
@@ -747,6 +755,81 @@ impl Story {
             assert!(self.judge.is_paid(id));
         }
     }
+
+    // What follows needs a vault that pays.
+
+    /// The gate's promises fill the limits, and the fleet loses their decisions. They must then hold nothing up.
+    fn lose_approvals(&mut self) {
+        self.fleet.copy_disks();
+        for _ in 0..8 {
+            let id = self.open_lasting(0, 1000);
+            self.serve_wait(id, 1);
+        }
+        self.roll_back();
+        self.sleep(WINDOW_MS);
+        let id = self.open_lasting(0, 1000);
+        let verdicts = self.vote_and_pay(id, |_| ());
+        assert!(self.judge.is_paid(id), "{verdicts:?}");
+        self.judge.cases.insert("outlived lost approvals");
+    }
+
+    /// A stop after a restart reads `interrupted`. The gate is shown it, the fleet loses it, and it is opened again.
+    fn lose_a_late_stop(&mut self) {
+        self.fleet.copy_disks();
+        let id = self.open_lasting(0, 100);
+        self.fleet.cut_power();
+        self.stop_and_show(id);
+        if let Some(again) = self.lose_and_reopen(id) {
+            self.serve_wait(again, 1).into_iter().for_each(|it| self.cast(it));
+            let shown = Vec::from_iter(self.fetch(again));
+            self.show(0, (shown, Vec::new()), true);
+            self.judge.cases.insert("reopened a stop that read interrupted");
+        }
+    }
+
+    /// The record and the fleet both lose a payment. Its reference is opened again, and stopped.
+    fn stop_a_forgotten_reference(&mut self) {
+        self.fleet.copy_disks();
+        let id = self.open_lasting(0, 100);
+        self.vote_and_pay(id, |_| ());
+        self.lose_record();
+        if let Some(again) = self.lose_and_reopen(id) {
+            self.stop_and_show(again);
+            self.judge.cases.insert("stopped a forgotten reference");
+        }
+    }
+
+    /// All the nodes' clocks are a month ahead for a moment, while an approval is not yet signed.
+    fn speed_the_shards_clocks(&mut self) {
+        self.sleep(WINDOW_MS);
+        let id = self.open_lasting(0, 100);
+        let verdicts = self.vote_and_pay(id, |it| {
+            let approval = Vec::from_iter(it.fetch(id));
+            for error_ms in [30 * 86_400_000, 0] {
+                (0..3)
+                    .for_each(|node| it.fleet.script.world.machine(node).clock_error_ms = error_ms);
+                it.sleep(3000);
+                it.show(0, (approval.clone(), Vec::new()), true);
+            }
+        });
+        // Such a jump can also begin a generation, which ends the transfer.
+        if self.fleet.view(0).generation_id == self.judge.decisions[&id].open.terms.generation_id {
+            assert!(self.judge.is_paid(id), "{verdicts:?}");
+            self.judge.cases.insert("outlived fast clocks");
+        }
+    }
+
+    fn stop_and_show(&mut self, id: Id) {
+        self.cast(self.vote_by(id, 1, Choice::Withdraw));
+        let ended = Vec::from_iter(self.fetch(id));
+        let verdicts = self.show(0, (ended, Vec::new()), true);
+        assert!(matches!(verdicts[..], [Verdict::Sealed(_)]), "{verdicts:?}");
+    }
+
+    fn lose_and_reopen(&mut self, id: Id) -> Option<Id> {
+        self.roll_back();
+        self.open(0, BACKEND, 0, (100, ACME), self.judge.decisions[&id].open.reference.clone())
+    }
 }
 
 #[test]
@@ -803,6 +886,28 @@ fn only_those_on_whom_a_wait_began_back_it() {
         });
         assert!(matches!(verdicts[..], [Verdict::Sealed(_)]), "{verdicts:?}");
         assert_eq!(it.judge.is_paid(id), is_paid, "{verdicts:?}");
+    }
+}
+
+/// That release keeps no approvers, also when it writes a promise again after an operator has gone back.
+#[test]
+fn a_promise_of_release_0_10_0_is_paid_only_if_none_of_its_approvers_is_revoked() {
+    for is_revoked in [true, false] {
+        let mut it = Story::new(0);
+        let id = it.open_lasting(1, 1500);
+        it.approve_by(id, [1, 3]);
+        let kept = it.serve_wait(id, 9).unwrap();
+        let rewrite =
+            "UPDATE promises SET json = json_remove(json, '$.approvers', '$.generation_id')";
+        it.machine.peek::<i64>(&it.fleet, &format!("{rewrite} RETURNING 1"));
+        if is_revoked {
+            it.fleet.rotate(0, |config| revoke(config, key(3).public_key()));
+        }
+        it.approve_by(id, [2]);
+        it.cast(kept);
+        let approval = Vec::from_iter(it.fetch(id));
+        let verdicts = it.show(0, (approval, Vec::new()), true);
+        assert_eq!(it.judge.is_paid(id), !is_revoked, "{verdicts:?}");
     }
 }
 

@@ -108,6 +108,69 @@ fn a_paid_reference_that_the_record_and_the_fleet_have_both_lost_reads_unknown()
     assert_eq!(rig.await_status("w-1", "is unknown to the gate, and may have been paid"), 6);
 }
 
+#[test]
+#[should_panic(expected = "open bug Z4")]
+fn a_reference_that_the_record_and_the_fleet_have_both_lost_is_not_paid_again() {
+    let mut rig = Rig::new(1, "");
+    rig.desk.ok("quorate fleet backup --out backup");
+    rig.start_relay("--confirmations 1");
+    rig.open("w-1", "1 ETH");
+    rig.await_status("w-1", "is paid by");
+    restore(&mut rig);
+    rig.desk.ok(&with_tools("rm gate.db* && quorate-gate init --replace-lost-record"));
+    // A new record takes each limit as used up for as long as that covers.
+    rig.desk.ok("sed s/24h/1s/g policy.toml > brief.toml");
+    rig.desk.json("quorate rotation propose v0 --policy brief.toml --approve");
+    rig.start_gate();
+    rig.start_relay("--confirmations 1");
+    rig.desk.json(&format!("{OPEN} --rule small --reference w-1"));
+    rig.desk.run(&format!("{} --wait 2min", rig.payment("w-1")));
+    assert_eq!(rig.received(None), ETH, "open bug Z4");
+}
+
+/// Such a stop reads `interrupted`, and a new record cannot vouch for it.
+#[test]
+fn a_stop_after_a_restart_outlasts_a_restore_under_a_new_record() {
+    let mut rig = Rig::new(1, "");
+    rig.gate = None;
+    rig.desk.ok(&with_tools("rm gate.db* && quorate-gate init --replace-lost-record"));
+    rig.desk.ok("quorate fleet backup --out backup");
+    rig.open_all("manned", [(0, "w-1".into(), "1 ETH")]);
+    rig.desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    rig.vote("w-1", Choice::Withdraw);
+    rig.start_gate();
+    rig.start_relay("");
+    await_health(&rig);
+
+    restore(&mut rig);
+    rig.start_gate();
+    rig.start_relay("");
+    rig.desk.json(&format!("{OPEN} --rule small --reference w-1"));
+    rig.await_line("relay", "w-1 held: its reference is closed");
+    assert_eq!(rig.await_status("w-1", "is unknown to the gate"), 6);
+}
+
+#[test]
+fn an_approval_that_a_restore_has_lost_holds_up_no_other() {
+    let mut rig = Rig::new(1, "");
+    rig.desk.ok("quorate fleet backup --out backup");
+    rig.start_relay("");
+    for reference in ["w-1", "w-2"] {
+        rig.open(reference, "200 ETH");
+        rig.await_status(reference, "has too little");
+    }
+    restore(&mut rig);
+    rig.fund(rig.accounts[0], 300 * ETH);
+    rig.start_gate();
+    rig.start_relay("--confirmations 1");
+    rig.desk.json(&format!("{} --rule small --reference w-1", OPEN.replace("'1 ", "'200 ")));
+    assert_eq!(rig.await_status("w-1", "is paid by"), 0);
+    until("no held decision", || {
+        let metrics = rig.desk.ok(&format!("curl -sf {}/metrics", rig.relay_url()));
+        metrics.contains("\nquorate_relay_held 0\n").then_some(()).ok_or(metrics)
+    });
+}
+
 /// The gate cannot tell a restart from a rollback that has lost a stop.
 #[test]
 fn a_restart_of_the_shard_ends_its_unsigned_transfers_with_a_verified_never() {

@@ -83,6 +83,41 @@ fn a_relay_is_healthy_only_once_the_gate_has_the_stops_from_its_restart() {
     assert!(matches!(sealed(&rig, "stopped"), Some(Fate::Never { .. })));
 }
 
+/// The inbox tells nothing of a decision under a rule that the gate is not in, as of one that has ended too soon.
+#[test]
+fn a_stop_that_the_inbox_does_not_tell_of_reaches_the_gate_before_the_next_search() {
+    let mut rig = Rig::new(1, "");
+    rig.desk.json("quorate rotation propose v0 --rule 'notes=1 of ann' --policies . --approve");
+    rig.start_relay("");
+    until("health", || health(&rig));
+    // Searches alone would take 30 s for each, which is more than `until` allows for all.
+    let mut stops = 0;
+    until("eight stops in turn", || {
+        if stops == 0 || sealed(&rig, &format!("w-{stops}")).is_some() {
+            stops += 1;
+            rig.open_all("notes", [(0, format!("w-{stops}"), "1 ETH")]);
+            let stop = format!("quorate decision stop v0 --reference w-{stops}");
+            rig.desk.json(&format!("{stop} --policies . -k ann.key"));
+        }
+        (stops > 8).then_some(()).ok_or(rig.desk.read("relay.log"))
+    });
+}
+
+#[test]
+fn a_relay_is_healthy_only_once_a_new_record_has_the_stops() {
+    let mut rig = Rig::new(1, "");
+    rig.open_all("slow", [(0, "stopped".into(), "1 ETH")]);
+    rig.vote("stopped", Choice::Withdraw);
+    rig.start_relay("");
+    until("health", || health(&rig));
+    rig.gate = None;
+    until("sickness", || health(&rig).err().map(drop).ok_or(String::new()));
+    rig.desk.ok(&with_tools("rm gate.db* && quorate-gate init --replace-lost-record"));
+    rig.start_gate();
+    until("health", || health(&rig));
+    assert!(matches!(sealed(&rig, "stopped"), Some(Fate::Unknown { .. })));
+}
+
 #[test]
 fn a_relay_that_starts_without_ethereum_carries_votes_epochs_and_stops() {
     let mut rig = Rig::new(1, "");
