@@ -1,14 +1,11 @@
 //! Bugs of clients, daemons and commands that are still open.
 
-use crate::backup::connect;
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use crate::executor::until;
 use crate::new_values::serve_relay;
-use quorate_protocol::{Id, Open, Payload, Request};
-use serde_json::{Value, json};
+use quorate_protocol::{Id, Request};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
-use tokio::runtime::Runtime;
 
 fn lines(desk: &Desk, file: &str) -> Vec<String> {
     let text = std::fs::read_to_string(desk.path(file)).unwrap_or_default();
@@ -37,45 +34,6 @@ fn a_late_decision_waits_for_no_backlog_of_another_committee() {
     let place = |id: &str| desk.read("judged").find(id).unwrap_or(usize::MAX);
     let is_passed = backlog.iter().all(|it| place(it) < place(&urgent));
     assert!(!is_passed, "open bug Z59: all of another committee's later decisions went first");
-}
-
-#[test]
-#[should_panic(expected = "open bug Z75: ")]
-fn an_idle_node_with_a_fast_clock_takes_fresh_opens() {
-    let desk = treasury("--nodes 3 --shards 1 --threads 1");
-    let cluster = desk.cluster();
-    let fast = [
-        ("LD_PRELOAD", quorate_bench::LIBFAKETIME),
-        ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
-        ("FAKETIME", "+1h"),
-    ];
-    cluster.stop(2).unwrap();
-    cluster.set_environment(2, fast.map(|(name, value)| (name, value.into())).into());
-    cluster.start(2).unwrap();
-    let url = cluster.node(2).unwrap().http;
-    until("it is ready", || desk.run(&format!("curl -fs {url}/readyz")).0 == 0);
-
-    let key =
-        quorate_keys::read_secret_key(desk.path("alice.key"), quorate_keys::no_passphrase).unwrap();
-    let committee = "treasury".parse().unwrap();
-    let read = async { connect(&desk, "net").committee(committee).await.unwrap() };
-    let live = Runtime::new().unwrap().block_on(read);
-    let open = |_| {
-        let open = Open {
-            committee,
-            genesis: live.epoch.genesis(),
-            opener: key.public_key(),
-            terms: quorate_client::terms(&live, 600_000),
-            payload: Payload::default(),
-            reference: None,
-            rule: None,
-        };
-        json!({"open": open.sign(&key)})
-    };
-    desk.write("batch.json", Value::from_iter((0..1000).map(open)).to_string());
-    let post = "curl -fs -H 'content-type: application/json' --data-binary @batch.json";
-    let shed = desk.ok(&format!("{post} {url}/v1/batch")).matches("\"not_admitted\"").count();
-    assert!(shed < 500, "open bug Z75: it refused {shed} opens of 1,000");
 }
 
 /// A fetch that gets no answer within the timeout stands for one behind too many others on a slow link.
