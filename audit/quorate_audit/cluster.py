@@ -130,7 +130,11 @@ class Cluster:
             return failure.exit_code, failure.said
 
     async def bench(self, workload: Path, *options: object) -> None:
-        await self.quorate("bench", workload, *options, "--cluster", self.file)
+        try:
+            await self.quorate("bench", workload, *options, "--cluster", self.file)
+        except CommandFailed as failure:
+            if failure.exit_code != 7:  # An overload kept decisions out, which breaks no promise.
+                raise
 
     def zones(self) -> dict[str, list[int]]:
         zones: dict[str, list[int]] = {}

@@ -28,6 +28,8 @@ use std::{fs, io, process::ExitCode, thread, time::Duration};
 
 /// The exit code of a run that broke no promise, but left requests unanswered or saw a node crash.
 const INCOMPLETE: u8 = 6;
+/// That of any other in which an overload kept decisions out, unless it was told to shed.
+const OVERLOADED: u8 = 7;
 /// Decisions and proposals kept in memory for the read-back, about 1 KiB each.
 const READ_BACK: f64 = 50_000.0;
 const READ_BACK_UNDER_FAULTS: f64 = 1_000_000.0;
@@ -172,8 +174,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let text = if args.json { serde_json::to_string(&report)? } else { report.to_string() };
     writeln!(io::stdout(), "{text}")?;
     let incomplete = report.unanswered > 0 || !raw.faults.crashes.is_empty();
+    let dropped = raw.measures.counts.get(&Count::Dropped).copied().unwrap_or(0);
+    if dropped > 0 {
+        eprintln!("the cluster was overloaded, and {dropped} decisions were never opened");
+    }
     Ok(ExitCode::from(match report.violations {
         0 if incomplete => INCOMPLETE,
+        0 if dropped > 0 => OVERLOADED,
         0 => 0,
         _ => 1,
     }))

@@ -171,6 +171,8 @@ pub enum Count {
     ApprovalsMissed,
     /// Approvals that the executor never got, after the feed had told of a gap.
     ApprovalsInGaps,
+    /// Decisions that an overload kept out, though the bench was not told to shed.
+    Dropped,
 }
 
 /// Times are from the start of the workload.

@@ -511,6 +511,8 @@ pub enum Refusal {
     WrongRule {
         epoch: u64,
     },
+    /// There was no room for it.
+    NotAdmitted,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -520,8 +522,10 @@ pub enum Limit {
     DecisionsPerShard,
     FoundingsPerMin,
     RotationsPerMin,
-    /// A pool of memory or a credential's quota. No history can show that it was reached.
+    /// A pool of memory. No history can show that it was reached.
     OfNode,
+    /// Nor that a credential's quota was, which any request meets before it is looked at.
+    Quota,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -319,6 +319,15 @@ impl Observer {
         }
     }
 
+    /// The client says that this send of an open or a proposal was not admitted, and that no try is in doubt.
+    pub fn not_admitted(&mut self, at: Micros, sent: &Sent) {
+        if let Some((Scope::One(committee), ask @ Ask::Submit(_))) = sent.question {
+            let answer = record::Answer::Refused(record::Refusal::NotAdmitted);
+            let fact = Fact::Answered { sent: sent.at, ask, answer };
+            self.records.push(Record::About { committee, at, fact });
+        }
+    }
+
     fn cleared(&mut self, at: Micros, sent: &Sent, committee: u32, item: ItemId, tally: &Tally) {
         if tally.outcome == Outcome::Approved && (tally.clearance.is_some() || !sent.may_lag) {
             let clearance = tally.clearance.map(translate::clearance);

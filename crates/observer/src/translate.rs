@@ -287,7 +287,7 @@ fn limit(name: &str, limits: &Limits) -> Option<(Limit, u32)> {
         "decision_bytes" | "proposal_bytes" | "committee_bytes" | "report_bytes" => {
             (Limit::OfNode, 0)
         }
-        "requests_per_s" | "foundings_per_day" | "memory_mib" | "connections" => (Limit::OfNode, 0),
+        "requests_per_s" | "foundings_per_day" | "memory_mib" | "connections" => (Limit::Quota, 0),
         _ => return None,
     })
 }
@@ -342,8 +342,9 @@ mod tests {
     #[test]
     fn a_limit_that_the_service_does_not_have_excuses_no_refusal() {
         let told = |name| refusal(&Refusal::limit(name, 1u32, "someone"), &Limits::default());
-        let excused = Answer::Refused(record::Refusal::LimitReached(Limit::OfNode, 0));
-        assert_eq!([told("decision_bytes"), told("memory_mib")], [excused.clone(), excused]);
+        let excused = |limit| Answer::Refused(record::Refusal::LimitReached(limit, 0));
+        assert_eq!(told("decision_bytes"), excused(Limit::OfNode));
+        assert_eq!(told("memory_mib"), excused(Limit::Quota));
         assert!(matches!(told("open_per_membre"), Answer::Other(_)));
     }
 }

@@ -38,8 +38,12 @@ fn complain(dir: &Path, line: &str, complaint: &str) {
 /// The report of a run that broke no promise and left nothing unanswered.
 #[track_caller]
 fn clean(dir: &Path, line: &str) -> Value {
-    let report: Value =
-        serde_json::from_slice(&succeed(dir, &format!("bench {line} --json"))).unwrap();
+    let Output { status, stdout, stderr } = quorate(dir, &format!("bench {line} --json"));
+    let (out, err) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
+    let report: Value = serde_json::from_slice(&stdout).unwrap_or_default();
+    // A crowded machine may be overloaded by any load.
+    let code = if report["counts"]["dropped"].as_u64() > Some(0) { 7 } else { 0 };
+    assert_eq!(status.code(), Some(code), "quorate bench {line}\n{err}\n{out}");
     assert_eq!((&report["violations"], &report["unanswered"]), (&json!(0), &json!(0)));
     report
 }
@@ -278,6 +282,33 @@ fn a_full_pool_of_memory_is_no_broken_promise() {
                         phases = [[1, 5000]]\nabsent_share = 1.0\nttl_ms = 60000\n";
         std::fs::write(dir.join("full.toml"), workload).unwrap();
         let report = clean(dir, "full.toml --cluster net/cluster.toml");
+        assert!(report["failures"].to_string().contains("limit_reached"), "{report}");
+    });
+}
+
+#[test]
+fn nor_is_a_quota_that_refuses_votes_reads_and_retries() {
+    in_turn(&LIGHT, |dir| {
+        let _cluster = Cluster(dir);
+        succeed(dir, "cluster up --dir net --nodes 1 --replicas 1");
+        succeed(dir, "cluster down --dir net");
+        let token = "'all-0123456789abcdef'";
+        let credential = format!(
+            "[all]\ntokens = [{token}]\nread = ['*']\nwrite = ['*']\nfound = ['*']\n\
+             quota.requests_per_s = 300"
+        );
+        std::fs::write(dir.join("net/who.toml"), credential).unwrap();
+        let prepend = |file, line: &str| {
+            let usual = std::fs::read_to_string(dir.join(file)).unwrap();
+            std::fs::write(dir.join(file), format!("{line}\n{usual}")).unwrap();
+        };
+        prepend("net/nodes/0/node.toml", "credentials_file = '../../who.toml'");
+        prepend("net/cluster.toml", &format!("token = {token}"));
+        succeed(dir, "cluster up --dir net");
+        let workload = "duration_s = 2\ncommittees = 1\nsize = [[3, 3, 1]]\noperators = 20\n\
+                        phases = [[1, 500]]\nduplicate_share = 0.3\nttl_ms = 10000\n";
+        std::fs::write(dir.join("more.toml"), workload).unwrap();
+        let report = clean(dir, "more.toml --cluster net/cluster.toml");
         assert!(report["failures"].to_string().contains("limit_reached"), "{report}");
     });
 }

@@ -295,6 +295,9 @@ impl Lane<'_> {
         let tag = tag as usize;
         let task = self.flights[tag].task;
         self.observer.answered(self.now, &self.flights[tag].observed, &answer);
+        if let Err(Failure::Unknown(Unknown::NotAdmitted { .. })) = answer {
+            self.observer.not_admitted(self.now, &self.flights[tag].observed);
+        }
         let done = match answer {
             Ok(reply) => Ok(reply),
             Err(failure) => match self.handle_failure(tag, failure) {
@@ -347,17 +350,20 @@ impl Lane<'_> {
             (Task::Submit(slot), Failure::Unknown(why)) if self.drops(slot, &why) => {
                 if !self.plan.shed {
                     self.end_wait(tag);
+                    let item = &self.items[slot];
+                    let is_lost = !item.accepted && !item.ended && item.submissions == 1;
+                    self.measures.count(Count::Dropped, is_lost.into());
                 }
                 let Flight { due, .. } = self.flights.remove(tag);
                 self.handle_news(task, slot, due, News::Nothing);
                 self.let_go(slot);
                 None
             }
+            (Task::Submit(_), Failure::Refused(refusal)) => Some(refusal),
             (
-                Task::ReadToFound(_) | Task::Found(_),
-                failure @ Failure::Refused(Refusal::LimitReached { .. }),
-            )
-            | (_, failure @ Failure::Unknown(_)) => {
+                _,
+                failure @ (Failure::Refused(Refusal::LimitReached { .. }) | Failure::Unknown(_)),
+            ) => {
                 self.flights[tag].is_in_doubt |=
                     !matches!(failure, Failure::Unknown(Unknown::NotAdmitted { .. }));
                 self.flights[tag].via = self.flights[tag].via.and_then(|_| self.any_node());

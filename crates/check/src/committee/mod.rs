@@ -16,7 +16,9 @@ use crate::generations::{Claim, Generations};
 use crate::item::Item;
 use crate::moment::Moment;
 use crate::proposal::Proposal;
-use crate::record::{Answer, Ask, Choice, Digest, Epoch, Fact, ItemId, Micros, Refusal, Upset};
+use crate::record::{
+    Answer, Ask, Choice, Digest, Epoch, Fact, ItemId, Limit, Micros, Refusal, Upset,
+};
 use crate::violation::{Checked, breach, require};
 use foldhash::HashMap;
 use std::sync::Arc;
@@ -144,6 +146,9 @@ impl Committee {
 
     fn handle_answer(&mut self, ask: Ask, answer: &Answer, moment: &Moment) -> Checked {
         match (ask, answer) {
+            (_, Answer::Refused(Refusal::NotAdmitted | Refusal::LimitReached(Limit::Quota, _))) => {
+                self.handle_unseen(ask, moment)
+            }
             (Ask::Forgery, Answer::Refused(Refusal::BadSignature)) => Ok(()),
             (Ask::Forgery, _) => Err(breach!(Justification, "a bad signature went unnoticed")),
             (Ask::Enact(item), _) => self.handle_enactment(item, answer, moment),

@@ -39,6 +39,17 @@ impl Committee {
         }
     }
 
+    /// No shard has seen this send. So it takes no effect, and its answer says nothing of any other.
+    pub(super) fn handle_unseen(&mut self, ask: Ask, moment: &Moment) -> Checked {
+        let (Ask::Submit(id) | Ask::Enact(id) | Ask::Vote(id, _)) = ask else { return Ok(()) };
+        let proposal = self.proposals.get_mut(&id).map(|proposal| &mut proposal.item);
+        match (self.decisions.get_mut(&id).map(|decision| &mut decision.item).or(proposal), ask) {
+            (Some(item), Ask::Vote(_, vote)) => item.refuse_vote(vote, moment.sent),
+            (Some(item), _) => item.refuse_send(moment.sent),
+            (None, _) => Ok(()),
+        }
+    }
+
     pub(super) fn check_reason(
         &mut self,
         item: ItemId,

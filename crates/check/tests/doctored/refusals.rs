@@ -109,6 +109,25 @@ fn too_late_and_too_far_ahead_need_the_time_or_wrong_clocks() {
 }
 
 #[test]
+fn what_no_shard_has_seen_takes_no_effect_and_says_nothing_of_other_sends() {
+    let breaches = |story: &Story| {
+        let findings = story.check(Header { is_whole: false, ..header() });
+        Vec::from_iter(quorate_check::judge(vec![findings], 0).by_promise.into_keys())
+    };
+    for refusal in [NotAdmitted, LimitReached(Limit::Quota, 0)] {
+        let mut story = accepted();
+        story.open("", ITEM, terms(1), Refused(refusal)).read(ITEM, Refused(refusal));
+        story.vote("", ITEM, approve(1), Refused(refusal));
+        assert_eq!(breaches(&story), []);
+        assert_eq!(breaches(story.read(ITEM, decision(&one(), Open, &[1]))), [R]);
+        let mut story = open(terms(1), Refused(refusal));
+        assert_eq!(breaches(story.read(ITEM, decision(&one(), Open, &[]))), [R]);
+    }
+    let full = Refused(LimitReached(Limit::OfNode, 0));
+    assert_eq!(breaches(accepted().open("", ITEM, terms(1), full)), [Retry]);
+}
+
+#[test]
 fn a_limit_must_be_reached() {
     let second =
         |by, limit| accepted().open("", 11, terms(by), Refused(LimitReached(limit, 1))).clone();
