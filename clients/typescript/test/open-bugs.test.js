@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { successor } from "quorate";
+import { successor, voter } from "quorate";
 import { phone, servePage } from "./browser.js";
 import { alice, bob, foundOn, startCluster } from "./cluster.js";
 
@@ -12,19 +12,17 @@ const openBug = (id, name, body) =>
 
 const fleet = await startCluster({ size: { nodes: 1, shards: 1 } });
 
-async function enrolled(t, config) {
-  const committee = await foundOn(fleet.client, config);
+openBug("Z61", "a person's history has her vote on a proposal", async (t) => {
+  const committee = await foundOn(fleet.client);
   const dana = await phone(t, await servePage(t, fleet, [committee]));
-  await dana.enrol();
-  return { committee, dana };
-}
-
-openBug("Z61", "a takeover says who can veto it", async (t) => {
-  const { committee, dana } = await enrolled(t, { rotation_delay_ms: 86_400_000 });
-  const next = successor(committee.epoch, { max_life_ms: 86_400_000 });
-  const { id } = await committee.enact(next, [alice, bob]);
-  await dana.page.goto(`/#/committees/${committee.name}/proposals/${id}`);
-  await dana.see("unless it is vetoed");
-  const votes = await dana.page.locator(".card", { hasText: "Vetoes" }).last().innerText();
-  assert.ok(votes.includes("carol"), `open bug Z61: it says only ${votes}`);
+  const add = [voter("dana", await dana.enrol())];
+  const invitation = await committee.propose(successor(committee.epoch, { add }), alice);
+  for (const each of [alice, bob]) await invitation.vote("approve", each);
+  await dana.page.goto(`/#/committees/${committee.name}/proposals/${invitation.id}`);
+  await dana.tap("Consent and join");
+  await dana.see("It has taken effect.");
+  await dana.press("History");
+  await dana.see("Your votes on what opened");
+  const rows = await dana.page.locator("main a.card").count();
+  assert.equal(rows, 1, "open bug Z61: it lists none");
 });

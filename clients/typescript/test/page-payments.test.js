@@ -270,3 +270,30 @@ test("an item never gives way to an empty list when the token is narrowed", asyn
   await dana.see("The list is empty, but may not be whole.");
   assert.equal(await dana.page.evaluate("window.hasLied"), false);
 });
+
+test("a token that is withdrawn under an open list is not taken for an outage", async (t) => {
+  const { dana } = await seated(t);
+  await dana.page.evaluate((token) => localStorage.setItem("token", token), READER);
+  await dana.page.goto("/#/");
+  await dana.page.reload();
+  await dana.see("Nothing waits for you.");
+  const file = "demo/nodes/0/credentials.toml";
+  const before = await readFile(join(folder, file), "utf8");
+  const reload = async (text) => {
+    await save(file, text);
+    const pid = await readFile(join(folder, "demo/nodes/0/node.pid"), "utf8");
+    process.kill(Number.parseInt(pid), "SIGHUP");
+  };
+  t.after(() => reload(before));
+  await reload(before.replace(READER, "0".repeat(24)));
+  await dana.see("no longer accepts your access token");
+});
+
+test("a change that waits says who can veto it", async (t) => {
+  const { vault, dana } = await seated(t, { rotation_delay_ms: 86_400_000 });
+  const next = successor(vault.epoch, { max_life_ms: 86_400_000 });
+  await dana.page.goto(addressOf(await vault.enact(next, [alice, bob, carol])));
+  await dana.see("unless it is vetoed");
+  const votes = await dana.page.locator(".card", { hasText: "Vetoes" }).last().innerText();
+  assert.match(votes, /Can veto\s+alice, bob, carol, dana/i);
+});

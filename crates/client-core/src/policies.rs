@@ -108,7 +108,8 @@ impl Policies {
     /// What a change of policy means, as rows that have only a detail.
     pub fn changes(&self, old: Option<&Config>, new: &Config) -> Vec<Row> {
         if old.is_some_and(|it| it.policy == new.policy) {
-            return Vec::from_iter(old.and_then(|old| self.misfit(old, new)));
+            let misfit = old.and_then(|old| self.misfit(old, new));
+            return Vec::from_iter(misfit.into_iter().chain(self.new_gate(old, new)));
         }
         let wanted = Self::wanted_for(old, new);
         let lines = match Vec::from_iter(wanted.into_iter().map(|hash| self.get(hash)))[..] {
@@ -121,14 +122,36 @@ impl Policies {
             [.., None] => vec!["WARNING: its document is not here, so it cannot be shown.".into()],
             _ => Vec::new(),
         };
-        lines.iter().map(|line| detail(line)).collect()
+        lines.iter().map(|line| detail(line)).chain(self.new_gate(old, new)).collect()
+    }
+
+    /// No epoch says which key is in a gate's token. So this warns when the tiers come to end with another member
+    /// than before, or with one who looks like a person.
+    fn new_gate(&self, old: Option<&Config>, new: &Config) -> Option<Row> {
+        let gate_of = |config: &Config| self.get(config.policy?)?.gate_in(config);
+        let gate = gate_of(new).filter(|it| Some(*it) != old.and_then(gate_of))?;
+        let member = new.members.iter().find(|it| it.name == gate)?;
+        let enders = old.filter(|it| it.policy.is_some()).map(|it| &it.rules);
+        let why = match enders {
+            Some(rules) if old.and_then(gate_of).is_some() || !ends_one_of(rules, gate) => {
+                "who was not the gate before"
+            }
+            _ if member.weight > 0 || member.may_open => "who may also open or rotate",
+            _ => return None,
+        };
+        Some(detail(&format!(
+            "WARNING: every tier ends with {gate}, {why}. Nothing is paid unless that key is a gate's."
+        )))
     }
 
     /// The warning for a rotation that keeps its policy, and may no longer fit it.
     fn misfit(&self, old: &Config, new: &Config) -> Option<Row> {
         let why = match self.get(new.policy.filter(|_| may_unfit(old, new))?) {
             Some(policy) => policy.check_against(new).err()?.to_string(),
-            None => displaced(old, new, |_| true)?,
+            None => displaced(old, new, |_| true).or_else(|| {
+                let rule = added_without_gate(old, new)?;
+                Some(format!("the new rule {rule} may be a tier, and ends unlike the others"))
+            })?,
         };
         Some(detail(&format!("WARNING: the gate may refuse transfers under it, since {why}.")))
     }
@@ -259,11 +282,28 @@ fn displaced(old: &Config, new: &Config, matters: impl Fn(Name) -> bool) -> Opti
     })
 }
 
-/// Whether a rotation takes away anything that a policy may need.
+fn ends_one_of(rules: &[Rule], member: Name) -> bool {
+    rules.iter().any(|it| it.lone_last_member() == Some(member))
+}
+
+/// The first new rule that does not end with a lone member with whom all the old ones did.
+fn added_without_gate(old: &Config, new: &Config) -> Option<Name> {
+    let is_like = |it: &Rule| {
+        let last = it.lone_last_member();
+        last.is_some()
+            && !old.rules.is_empty()
+            && old.rules.iter().all(|was| was.lone_last_member() == last)
+    };
+    let mut added = new.rules.iter().filter(|it| old.rules.iter().all(|was| was.name != it.name));
+    added.find(|it| !is_like(it)).map(|it| it.name)
+}
+
+/// Whether a rotation takes away anything that a policy may need, or adds a rule that may be a tier without the gate.
 fn may_unfit(old: &Config, new: &Config) -> bool {
     let stays = |was: &Rule| new.rules.iter().any(|it| it.name == was.name);
     let opens = |name| new.members.iter().any(|it| it.name == name && it.may_open);
     displaced(old, new, |_| true).is_some()
+        || added_without_gate(old, new).is_some()
         || !old.rules.iter().all(stays)
         || old.members.iter().any(|it| it.may_open && !opens(it.name))
         || new.max_life_ms < old.max_life_ms

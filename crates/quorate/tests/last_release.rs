@@ -2,6 +2,8 @@
 
 #[path = "last_release/clients.rs"]
 mod clients;
+#[path = "desk/mod.rs"]
+mod desk;
 #[path = "last_release/disks.rs"]
 mod disks;
 #[path = "last_release/floor.rs"]
@@ -13,6 +15,9 @@ mod foundings;
 mod harness;
 #[path = "last_release/holds.rs"]
 mod holds;
+#[allow(dead_code, reason = "the tests in `vaults` use the rest")]
+#[path = "vaults/rig.rs"]
+mod rig;
 #[path = "cluster/rolling.rs"]
 mod rolling;
 
@@ -121,4 +126,17 @@ fn rebuild_onto(old: Old) {
         until("the order is taken", || sh(&line).contains("accepted: "));
     }
     network.quorate("fleet status --wait 90s");
+}
+
+#[test]
+fn a_relay_pays_although_its_entry_node_is_of_the_last_release() {
+    let (desk, old) = (desk::Desk::new(), LAST.file("quorate"));
+    desk.ok(&format!("'{old}' cluster up --dir net --nodes 3 --shards 1"));
+    desk.ok("quorate cluster stop --dir net 1 2 && quorate cluster start --dir net 1 2");
+    desk.ok("quorate key generate ann.key && quorate key generate backend.key");
+    desk.ok("quorate profile add ann --cluster net/cluster.toml --key ann.key");
+    let mut rig = rig::Rig::at(desk, 1, "");
+    rig.start_relay("--confirmations 1 --via 0");
+    rig.open("w-1", "1 ETH");
+    assert_eq!(rig.await_status("w-1", "is paid by"), 0);
 }

@@ -20,8 +20,8 @@ The page's server also answered one request with 503 after a change of authority
 
 **Cause.** By reading, the nodes hold only a policy's hash, so the console has no document to compare. The banner is read once a minute. The page takes a link's id as whole. The others were not traced.
 
-**Mended.** A link with a short id is looked up among the committee's open items, and a link to an epoch leads to Waiting. A wrong token gets plain words, and policies read "1 day". The banner is read every 3 s plus 0.3 s for each pin, which is at most three reads a second. The console says where a change of policy can be read.
+**Mended.** A link with a short id is looked up among the committee's open items, and a link to an epoch leads to Waiting. A wrong token gets plain words, and policies read "1 day". The banner is read every 3 s plus 0.3 s for each pin, which is at most three reads a second. The console says where a change of policy can be read. Later, the page came to name who can veto, and to say so when its token is withdrawn.
 
-**Still open.** The console has no way to be given a document. The page does not name who can veto, and its history has no amounts, or votes on proposals. A token that is withdrawn while the list is open reads as an outage. A thaw's review has its raw line. The 503 was not looked at.
+**Still open.** The console has no way to be given a document. The page's history has no votes on proposals, and no amounts, which would take a verified certificate for each row. A thaw's review has its raw line. The 503 was not looked at.
 
-**Tests.** `page-payments.test.js` has the links, and `page.test.js` the wrong token. One in [`open-bugs.test.js`](../../../clients/typescript/test/open-bugs.test.js) asks who can veto, and is expected to fail. The other cases have none.
+**Tests.** `page-payments.test.js` has the links, the vetoers and the withdrawn token, and `page.test.js` the wrong token. One in [`open-bugs.test.js`](../../../clients/typescript/test/open-bugs.test.js) asks for a vote on a proposal in the history, and is expected to fail. The other cases have none.

@@ -1,6 +1,6 @@
 # Y156: a rotation swaps the gate for another member, and no review warns
 
-> Open. It is a way round the fix of Z11.
+> Mended: the review warns. It was a way round the fix of Z11.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0.
 
@@ -12,6 +12,10 @@ Run `rotation propose hot --remove gate --rule 'large=2 of alice,bob,carol; 1 of
 
 **Cause.** By reading, the check of [Z11](z11-a-review-named-the-wrong-payee.md) takes the lone member with which every tier's rule ends for the gate, so a swap in all tiers passes for a new gate.
 
-**Cure.** None was tried.
+**Fix.** A review warns whenever the tiers come to end with another member than before, also together with a change of policy. It warns too at a founding, if that member may open or rotate, which is K19: a vault of one tier whose rule ended with a person.
 
-**Test.** None.
+Refusing the swap would forbid a true change to another gate, and no epoch says which key is in a token. A member with no weight who may not open still passes for the gate at a founding. The relay's `/healthz` then fails.
+
+**Cost.** None.
+
+**Test.** `policies::a_review_warns_when_the_tiers_come_to_end_with_another_than_the_gate`, on real processes.

@@ -1,6 +1,6 @@
 # Y157: two rotations take the gate out of a tier, and the second has no warning
 
-> Open. It is a way round the fix of Z11.
+> Mended: the review warns. It was a way round the fix of Z11.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0.
 
@@ -13,6 +13,8 @@
 
 **Cause.** By reading, `displaced` and `may_unfit` in `crates/client-core/src/policies.rs` look only at the rules of the old epoch. So the check of [Z11](z11-a-review-named-the-wrong-payee.md) passes over a rule that is new.
 
-**Cure.** None was tried.
+**Fix.** A new rule that does not end like all the old ones makes the review read the policy, and warn if that no longer fits. Without the document it warns that the rule may be a tier. It does not refuse, since the tier paid nothing before either.
 
-**Test.** None.
+**Cost.** None.
+
+**Test.** `policies::a_review_warns_when_the_tiers_come_to_end_with_another_than_the_gate`, on real processes.

@@ -22,3 +22,5 @@ A fork can also take away funds that an offer saw: a deposit is undone, or a tra
 **Cost.** One more call for each read of the prices, which all vaults share, and three on a rollup. The node must support EIP-1898.
 
 **Test.** [`relayed.rs`](../../../crates/gate/tests/thief/relayed.rs) catches the long answer at seed 1, the mixed blocks at seed 4 and the data fee at seed 5. The tester's three scripts now exit with 0. That of the lagging balance passes a block's hash on to the true node, so only the seeded test makes such a read lag.
+
+Two tests there show what stays, and are expected to fail: `a_data_fee_that_rises_after_the_signing_stays_within_the_cap` and `a_deposit_that_a_fork_undoes_holds_up_no_later_payment`.

@@ -16,4 +16,6 @@ Two more were mended with [what the gate trusts](../what-the-gate-trusts.md). In
 
 **The cost.** `payment --wait` reads the reference at the service with each question to the relay. While the service is away, each question waits 2 s for that.
 
-**What is left.** An open gets no warning if its tier refuses only this opener. Four faults were seen once, have no script, and were not looked at. A token's address with no contract gives "the Ethereum node gave no number where one was due". Signing an open from a file shows no "Pays" line. The manual does not say that payees' names must be ASCII. Python's `read_text()` changes the hash of a policy with Windows line ends.
+**Mended later.** An open now warns if its tier refuses only the key that is about to sign it. Read from a file on a machine that has not verified the vault, it has a "Pays" line with the bare address. `policies::an_open_says_what_it_pays_offline_and_warns_an_opener_whom_its_tier_refuses` shows both. The manual says which names a payee may have, and how Python must read a policy, since the library is given only the text. By reading, a token's address with no contract has given "the token gives no balance" since [Z14](z14-offers-that-the-vault-could-not-pay.md).
+
+**What is left.** `quorate sign` on a file does not warn that the tier refuses just this opener. The gate then rejects the transfer, with that reason.

@@ -58,6 +58,7 @@ function standing(review: wire.Review): Content {
       Approved: who("approve"),
       Rejected: who("reject"),
       Vetoed: who("veto"),
+      "Can veto": review.outcome === "open" && delay && delay.vetoers.join(", "),
       Expires: canExpire && time(review.deadline_ms),
     }),
     review.subject === "decision" &&

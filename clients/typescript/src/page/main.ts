@@ -40,6 +40,8 @@ async function read<T>(path: string, token?: string, signal?: AbortSignal): Prom
   return body as T;
 }
 
+const WITHDRAWN = "the service no longer accepts your access token; try again with a new one";
+
 const isWrongToken = (error: unknown) =>
   error instanceof Refused && error.code === "unauthenticated";
 
@@ -140,7 +142,7 @@ async function start(): Promise<void> {
     })
       .then(route)
       .catch((error: unknown) => {
-        if (!signal.aborted) showFailure(error);
+        if (!signal.aborted) showFailure(isWrongToken(error) ? new Invalid(WITHDRAWN) : error);
       });
   };
   addEventListener("hashchange", () => go());

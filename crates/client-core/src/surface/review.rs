@@ -87,6 +87,8 @@ struct Delay {
     /// Present while it waits.
     ends_ms: Option<Millis>,
     vetoes: Condition,
+    /// Whose vetoes count.
+    vetoers: Vec<Name>,
 }
 
 impl Reader<Host> {
@@ -264,6 +266,9 @@ fn of_proposal(
         length: words::life(ms),
         ends_ms: seen.executes_ms(),
         vetoes: condition("Vetoes", vetoes, succession.veto_threshold()),
+        vetoers: Vec::from_iter(
+            parent.config().members.iter().filter(|it| it.weight > 0).map(|it| it.name),
+        ),
     });
     let mut choices = verdicts(succession.has_a_say(voter) && !seen.is_waiting());
     choices.extend((delay.is_some() && parent.weight_of(voter) > 0).then_some(Choice::Veto));

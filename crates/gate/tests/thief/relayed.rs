@@ -4,6 +4,7 @@
 //! is mined and told of once. A sound chain raises no alarm, and idle vaults starve no payment.
 
 use crate::chain::{FINALITY, GWEI, Provider, TokenKind, has_enough_gas};
+use crate::fleet::MILLI;
 use crate::office::{Desk, Office};
 use futures_util::future::BoxFuture;
 use quorate_relay::ethereum::{Ethereum, Node, Trouble};
@@ -348,4 +349,36 @@ fn a_recent_dead_fork_of_any_length_gives_no_final_answer() {
 #[should_panic(expected = "open bug Z6")]
 fn an_old_dead_fork_gives_no_final_answer() {
     assert_eq!(state_on_a_dead_fork(300), State::Mined, "open bug Z6");
+}
+
+/// The gate signs the same bytes whether the fee for data then rises or not.
+#[test]
+#[should_panic(expected = "open bug Z14")]
+fn a_data_fee_that_rises_after_the_signing_stays_within_the_cap() {
+    let spent = run(async {
+        let world = World::new(0, TokenKind::Plain, None);
+        world.office().approve(0, 1, "USD");
+        sleep(BLOCK_TIME).await;
+        let (address, mut chain) = (world.desks[0].address(), world.provider.chain());
+        let before = chain.head().accounts[&address].funds[0];
+        chain.byte_fee = 400_000 * GWEI;
+        chain.mine();
+        before - chain.head().accounts[&address].funds[0]
+    });
+    assert!(spent <= 10 * MILLI, "open bug Z14: it cost {spent} wei");
+}
+
+#[test]
+#[should_panic(expected = "open bug Z14")]
+fn a_deposit_that_a_fork_undoes_holds_up_no_later_payment() {
+    let unmined = run(async {
+        let mut world = World::new(0, TokenKind::Plain, None);
+        world.provider.chain().deposit(10_000 * MILLI);
+        (0..3).for_each(|_| world.office().approve(0, 4000, "ETH"));
+        sleep(BLOCK_TIME).await;
+        world.provider.chain().fork();
+        world.blocks(30).await;
+        world.unmined(0).len()
+    });
+    assert_eq!(unmined, 0, "open bug Z14");
 }

@@ -9,7 +9,7 @@ use crate::exit::usage;
 use crate::session::Session;
 use crate::{describe, files, terminal};
 use anyhow::Result;
-use quorate_session::signing::{Bundle, Done, Signable, Signing};
+use quorate_session::signing::{Act, Bundle, Done, Signable, Signing};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -41,6 +41,19 @@ impl Session {
         }
     }
 
+    /// A review judges an open for whoever may sign it. A tier can refuse just the one who will.
+    fn refusals_of_opener(&self, items: &[Signable]) -> String {
+        let refusal = |item: &Signable| {
+            let Act::Open { payload, rule, .. } = &item.act else { return None };
+            let judge =
+                |opener| item.policies.payment(item.epoch.config(), &[], payload, *rule, opener);
+            judge(None).filter(|it| it.warning.is_none())?;
+            let why = judge(item.epoch.name_of(&self.public_key().ok()?))?.warning?;
+            Some(format!("WARNING: {why}.\n"))
+        };
+        items.iter().filter_map(refusal).collect()
+    }
+
     async fn review_and_sign(
         &self,
         mut items: Vec<Signable>,
@@ -52,7 +65,7 @@ impl Session {
         let chosen = self.check_key_is_chosen();
         let signing = if chosen.is_ok() { offline.signing() } else { Signing::ByFile };
         self.check(&items, signing).await?;
-        terminal::note(review(&items) + warnings);
+        terminal::note(review(&items) + &self.refusals_of_opener(&items) + warnings);
         if let Some(path) = &offline.out {
             items.iter().try_for_each(|item| self.keep_new_policies(item))?;
             return self.write_unsigned(path, &items).map(|()| None);

@@ -4,6 +4,7 @@
 use crate::describe::{self, fields, holder, list, moment, numbered, past_holder, verb};
 use crate::terminal::{escape, indent, table};
 use quorate_client::guards::Hindsight;
+use quorate_client::{Payment, Policies};
 use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::{Choice, Endorsement, Epoch, Succession, Terms};
 use quorate_session::signing::{Act, Signable};
@@ -74,8 +75,12 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
             facts.extend(reference.as_ref().map(describe::reference));
             facts.extend(times(terms));
             // An open signs no epoch, so a file's own could name any policy, and any address "Acme".
-            let payment =
-                known.and_then(|it| item.policies.payment(it.config(), &[], payload, *rule, None));
+            let payment = match known {
+                Some(it) => item.policies.payment(it.config(), &[], payload, *rule, None),
+                None => Policies::default()
+                    .payment(epoch.config(), &[], payload, *rule, None)
+                    .map(|it| Payment { warning: it.warning.filter(|_| it.words.is_none()), ..it }),
+            };
             (
                 format!("OPEN a decision in {committee}"),
                 describe::payment(payment) + &describe::payload(payload),

@@ -357,3 +357,40 @@ fn no_screen_tells_to_open_a_held_transfer_again() {
     let (_, said) = desk.run(&format!("{} --reference w-1 -y", PAY.replace("bot.key", "a.key")));
     assert!(!said.contains("new reference"), "{said}");
 }
+
+#[test]
+fn a_review_warns_when_the_tiers_come_to_end_with_another_than_the_gate() {
+    let desk = vaults("rules.other = '1 of gate'");
+    let propose =
+        |vault| format!("quorate rotation propose {vault} --approve -y -k a.key -k b.key");
+    let (v0, v1) = (propose("v0"), propose("v1") + " --rotation-threshold 2");
+    let swap = "--rule 'large=2 of a,b,c; 1 of bot'";
+    desk.exits(0, &format!("{v0} {swap}"), "every tier ends with bot, who was not the gate");
+
+    let readd = format!("{v1} --rule 'large=2 of a,b,c'");
+    for (machine, words) in [("", "must be the gate alone"), (ELSEWHERE, "large may be a tier")] {
+        desk.ok(&format!("{v1} --remove-rule large"));
+        desk.exits(0, &format!("{machine} {readd}"), words);
+    }
+    desk.ok(&format!("{v1} --remove-rule large"));
+    let said = desk.exits(0, &format!("{v1} --rule 'large=2 of a,b,c; 1 of gate'"), "is executed");
+    assert!(!said.contains("Policy:"), "{said}");
+
+    let person = list("").replace("committees.v", "committees.w").replace("1 of gate", "1 of risk");
+    desk.write("person.toml", person.replace(", may_open = false", ""));
+    let plan = "quorate plan person.toml --out person.json";
+    desk.exits(0, plan, "every tier ends with risk, who may also open or rotate");
+}
+
+#[test]
+fn an_open_says_what_it_pays_offline_and_warns_an_opener_whom_its_tier_refuses() {
+    let desk = vaults("");
+    desk.write("next.toml", policy("40 ETH").replace("] }\n", "], openers = ['bot'] }\n"));
+    desk.ok("quorate rotation propose v0 --approve -y -k a.key -k b.key --policy next.toml");
+    desk.ok(&format!("{PAY} --reference w-1 --out open.json"));
+    let review = "QUORATE_HOME=offline quorate sign open.json --review";
+    desk.exits(0, review, &format!("Pays 20 ETH to {ACME}."));
+
+    let open = format!("{} --reference w-2 -y", PAY.replace("bot.key", "a.key"));
+    desk.exits(0, &open, "WARNING: the gate will not pay it");
+}

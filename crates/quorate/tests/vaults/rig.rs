@@ -59,8 +59,12 @@ impl Rig {
     /// The vaults are `v0`, `v1` and so on. Ann alone rotates them, and may stop a decision.
     /// `mining` is for `anvil`. The gate runs, and the relay does not.
     pub fn new(count: usize, mining: &str) -> Self {
-        let (desk, runtime) =
-            (Desk::with_cluster(ONE_NODE, &["ann", "backend"]), Runtime::new().unwrap());
+        Self::at(Desk::with_cluster(ONE_NODE, &["ann", "backend"]), count, mining)
+    }
+
+    /// The same at a desk that has a cluster, and the keys of `ann` and `backend`.
+    pub fn at(desk: Desk, count: usize, mining: &str) -> Self {
+        let runtime = Runtime::new().unwrap();
         let read = |who| {
             quorate_keys::read_secret_key(
                 desk.path(&format!("{who}.key")),
