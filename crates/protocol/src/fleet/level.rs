@@ -72,6 +72,9 @@ pub mod since {
     /// A shard leases its expiries before they are due, and the witnesses gather records for which nothing waits.
     pub const LEASES_AHEAD: Level = 9;
 
+    /// Spent ids linger on after a short retention is raised.
+    pub const LINGERING_IDS: Level = 9;
+
     /// The fleet committee may name the zones that lead.
     pub const LEADING_ZONES: Level = 8;
 

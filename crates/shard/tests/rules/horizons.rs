@@ -2,7 +2,7 @@
 
 use crate::shard::*;
 use quorate_protocol::dating::Dating;
-use quorate_protocol::reply::{GapCause, Items};
+use quorate_protocol::reply::{GapCause, Items, Outcome};
 use quorate_protocol::*;
 use quorate_shard::state::{Clocks, Command, Draft, FORMAT};
 
@@ -276,4 +276,38 @@ fn a_reader_is_not_told_of_what_was_dropped_before_its_place_under_a_false_date(
     let (topic, bookmark) = (Topic::Committee(shard.name), shard.state.bookmark().into());
     let located = shard.run(Request::Locate { topic, bookmark });
     assert!(matches!(&located, Ok(Reply::Located(it)) if it.gap.is_none()), "{located:?}");
+}
+
+/// A retention of 2 s drops a decision that was in time for another hour, and is then raised. Returns the answer to
+/// a vote on a later open, which never ran and has been too late for a second.
+fn late_vote_after_a_raise(format: u8, retention_ms: Millis) -> Result<Outcome, Refusal> {
+    let mut shard = Shard::of_format(format, Limits::default(), config("ab", 2));
+    let mut early = shard.opening('a').body;
+    early.terms.submit_by_ms = shard.now + 3_600_000;
+    early.terms.deadline_ms = early.terms.submit_by_ms;
+    let item = shard.submit_open(&early.sign(key('a'))).unwrap();
+    shard.approve(&item, "ab");
+    shard.restart();
+    (0..4).for_each(|_| age(&mut shard, 2000, 2000));
+    assert!(shard.state.forgotten_before() > 0);
+
+    (0..2).for_each(|_| age(&mut shard, 2000, retention_ms));
+    shard.restart();
+    let mut late = shard.opening('a').body;
+    late.terms.submit_by_ms = shard.now;
+    shard.wait(1000);
+    shard.command(Command::Tick);
+    shard.vote(&Item { id: late.id(), ..item }, 'a', Choice::Approve)
+}
+
+/// Y320.
+#[test]
+fn a_fresh_request_is_not_past_the_retention_once_a_short_one_is_raised() {
+    let unraised = late_vote_after_a_raise(FORMAT, 2000);
+    assert_ne!(unraised, Err(Refusal::PastRetention));
+    for retention_ms in [DAY_MS, Millis::MAX] {
+        assert_eq!(late_vote_after_a_raise(FORMAT, retention_ms), unraised);
+        // An older log replays as it did.
+        assert_eq!(late_vote_after_a_raise(8, retention_ms), Err(Refusal::PastRetention));
+    }
 }

@@ -46,6 +46,7 @@ pub(super) use layouts::{Logged, asks_for_inspection, asks_for_precheck, decode_
 pub(crate) use layouts::{checkpoint_head, split_checkpoint};
 pub(super) use old_history::Unsearched;
 pub use old_history::{Finding, HistorySearch};
+pub(super) use rules::Rules;
 
 use quorate_protocol::fleet::{LEVEL, Level};
 

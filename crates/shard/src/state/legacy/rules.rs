@@ -63,6 +63,8 @@ rules! {
     leases_ahead: since::LEASES_AHEAD,
     /// A step of a time lock counts in full although it ends seconds late.
     counts_slow_steps: since::SOUNDINGS,
+    /// When a short retention is raised, spent ids linger on until the horizon that it left has passed.
+    ids_linger_until_the_horizon: since::LINGERING_IDS,
 }
 
 // A running node has all of these in force. They are off only while it replays an older log.
