@@ -18,7 +18,7 @@ use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{Catalog, Change, decode_catalog};
 use crate::disk::BLOCK;
 use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES};
-use crate::roll::{self, Roll, Unjoined};
+use crate::roll::{self, Roll, RollFile, Rolls, Unjoined};
 use crate::{Error, unless_damaged};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -94,10 +94,22 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<FileName>) -> Result<Option<Tail>, 
     let corrected = tail.corrected + sealed.as_ref().map_or(0, |it| it.corrected);
     // What cannot be read there may be a batch, and would be cut off.
     let is_read = !dir.unread.has_file(previous);
-    match sealed.filter(|it| is_read && it.next_catalog().is_same_as(&tail.catalog)) {
+    // Beside a leap, no gap in the numbers shows that the segment before the newest has been deleted. An older one
+    // has its seal. It may end in the same catalog, but the rolls that only it needed are gone.
+    let may_be_older = is_read
+        && previous.number() + 1 < newest.number()
+        && unless_damaged(dir.open_unchecked(previous).and_then(Sealed::open))?.is_some();
+    let has_its_rolls = |it: &Tail| {
+        let rolls = it.catalog.rolls.into_iter().flat_map(Rolls::files);
+        rolls.flat_map(RollFile::names).all(|name| names.contains(&name))
+    };
+    let leads_to_tail = |it: &Tail| {
+        it.next_catalog().is_same_as(&tail.catalog) && (!may_be_older || has_its_rolls(it))
+    };
+    match sealed.filter(|it| is_read && leads_to_tail(it)) {
         Some(sealed) => Ok(Some(Tail { abandoned: Some(newest), corrected, ..sealed })),
         None => {
-            tail.suspects.push(previous);
+            tail.suspects.extend((!may_be_older).then_some(previous));
             Ok(Some(Tail { corrected, ..tail }))
         }
     }

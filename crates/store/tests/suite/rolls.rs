@@ -3,8 +3,9 @@
 use crate::damage::remove_twins;
 use crate::model::{Player, view};
 use crate::repair::scrub;
-use crate::{entry, files_ending, open, remove_durably, run_of, try_open};
-use quorate_store::{Disk, Error, SimDisk, Store};
+use crate::{DIR, entry, files_ending, open, remove_durably, run_of, tiny, try_open};
+use quorate_store::{Disk, Error, Options, SimDisk, Store};
+use std::sync::Arc;
 
 /// Each entry gets a checkpoint that is kept, and so a volume of its own.
 fn live(store: &mut Store, last: u64) {
@@ -139,6 +140,34 @@ fn a_crash_at_any_write_leaves_every_roll_that_recovery_needs() {
             let mut store = open(&disk);
             assert_eq!(store.health().damaged, 0, "after {writes} writes");
             store.flush().unwrap();
+        }
+    }
+}
+
+/// Y322. A segment without entries is deleted as soon as it is sealed. Beside a leap, no gap in the numbers shows that.
+#[test]
+fn a_crash_after_an_empty_segment_beside_a_leap_is_deleted_shows_no_damage() {
+    let leaping = |disk: &SimDisk| {
+        let options = Options { opening: 1, ..tiny() };
+        Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0
+    };
+    for last in 20..100 {
+        // This fills a segment. If that lets a roll go, the next gets an empty batch, and the leap comes after it.
+        let (disk, mut store) = rolled(last);
+        store.set_state(2, &[1; 2000]);
+        while let Some(job) = store.take_write() {
+            store.finish(job.run()).unwrap();
+        }
+        let (mut store, crashed) = (leaping(&disk), SimDisk::new(0));
+        let leap = store.take_write().unwrap();
+        store.finish(leap.run()).unwrap();
+        for state in 0..12 {
+            while let Some(job) = store.take_background().or_else(|| store.take_write()) {
+                store.finish(job.run()).unwrap();
+                crashed.restore(&disk.snapshot());
+                assert_eq!(leaping(&crashed).health().damaged, 0, "{last} entries, state {state}");
+            }
+            store.set_state(2, &[state; 200]);
         }
     }
 }
