@@ -22,7 +22,7 @@ pub fn run(config_file: &Path, dir: Option<PathBuf>, as_json: bool) -> Result<()
     let stand_ins = read_stand_ins(&config)?;
     let fleet = stand_ins.restore.unwrap_or(network);
     let known = KnownPeers::load(&list, fleet, id)?.among(&stand_ins, &charter);
-    crate::owner::check_usable(&dir, fleet, id, known.data_format)?;
+    crate::owner::check_usable(&dir, fleet, id, own_disk::listed_level(&known, &dir)?)?;
     let (listed, found) = (known.disk.listed(), own_disk::examine(&known, &dir)?);
     let verdict = judge(&listed, &found);
     let named = if let Listed::Token(token) = &listed { Some(&*token.0) } else { None };

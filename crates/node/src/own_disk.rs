@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_core::Data;
 use quorate_core::directory::{Contents, Found, Listed, Token, Verdict, judge};
 use quorate_planted::planted;
-use quorate_protocol::fleet::Level;
+use quorate_protocol::fleet::{Level, OLDEST_LEVEL};
 use serde::{Deserialize, Serialize};
 use std::ops::Not;
 use std::path::{Path, PathBuf};
@@ -144,6 +144,20 @@ pub fn examine(known: &KnownPeers, dir: &Path) -> Result<Found> {
         has_gone_back: progress.as_ref().is_some_and(|it| it.is_ahead_of(dir, token.as_ref())),
         is_trusted: data_dir::is_trusted(dir, known.last_start)?,
     })
+}
+
+/// The level at which the list says that the node last ran, or 0 if that says nothing of its fleet.
+///
+/// Release 0.9.0 notes level 6 until it meets its fleet, whatever level that has. So a level below the floor
+/// counts only if the list leaves room for a disk with such data. It does not if it names the directory `dir`, or
+/// if it names none that could count. The caller must have checked that `dir` has no such data.
+pub fn listed_level(known: &KnownPeers, dir: &Path) -> Result<Level> {
+    let Some(token) = known.disk.token.as_ref().filter(|_| known.data_format < OLDEST_LEVEL) else {
+        return Ok(known.data_format);
+    };
+    let has_no_other_disk =
+        token.0 == FORGOTTEN || examine(known, dir)?.is_named_by(&known.disk.listed());
+    Ok(if has_no_other_disk { 0 } else { known.data_format })
 }
 
 /// The first step of a renewal.

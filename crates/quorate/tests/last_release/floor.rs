@@ -63,6 +63,33 @@ fn a_new_node_raises_no_fleet_at_level_6_and_nor_does_release_0_9_on_its_files()
     }
 }
 
+/// Y321. That release notes level 6 until it has met its fleet.
+#[test]
+fn a_node_that_has_run_release_0_9_and_never_met_its_fleet_needs_no_migration() {
+    let (network, sh) = OLDEST.fleet("--nodes 3 --shards 2");
+    sh(r#""$old" cluster prepare --dir . --nodes 1; "$old" cluster down --dir .
+        rm -r nodes/2/data nodes/2/node.peers.json"#);
+    for id in [2, 3] {
+        sh(&format!(r#""$old" cluster start --dir . {id}"#));
+        let list = network.dir.path().join(format!("nodes/{id}/node.peers.json"));
+        let is_noted = |text: String| text.contains(r#""data_format":6"#);
+        until("it notes its level", || std::fs::read_to_string(&list).is_ok_and(is_noted));
+        sh(r#""$old" cluster down --dir ."#);
+    }
+    sh(r#""$new" cluster start --dir . 0 1 2 3; "$new" fleet status --wait 5min
+        "$new" fleet add joining.json -k fleet/operator.key -y
+        "$new" fleet status --healthy --wait 5min"#);
+}
+
+/// The list names another directory, which may hold data of level 6.
+#[test]
+fn a_node_of_level_6_does_not_start_on_a_bare_mount_point() {
+    let (_network, sh) = fleet_at_level_6(3);
+    let said = sh(r#""$old" cluster down --dir .; mv nodes/0/data nodes/0/disk
+        ! timeout 120 "$new" node --config nodes/0/node.toml 2>&1"#);
+    assert!(said.contains("last ran at level 6"), "{said}");
+}
+
 #[test]
 fn one_migrated_node_raises_no_other_and_all_go_on_once_the_rest_are_migrated() {
     let (network, sh) = fleet_at_level_6(3);
