@@ -5,6 +5,7 @@
 
 use crate::client::Client;
 use crate::keys::operator;
+use crate::proofs::Proofs;
 use crate::{World, pick};
 use quorate_protocol::{
     Answer, Config, Epoch, Failure, GenerationId, Link, Name, Refusal, Reply, Request,
@@ -80,6 +81,7 @@ impl Foundings {
         &mut self,
         world: &mut World,
         client: &mut Client,
+        proofs: &Proofs,
         request: &Request,
         answer: &Answer,
     ) {
@@ -98,15 +100,18 @@ impl Foundings {
                         let has_run =
                             view.generation_id.is_some_and(|id| it.absent_in.contains(&id));
                         let first = *it.acknowledged_in.get_or_insert(view.generation_id);
-                        // One with no stamp may be on its way while a read misses it. If it is first
-                        // seen in generation 0, which follows no known loss, that is its own generation.
+                        let committee = link.epoch().committee();
+                        // One with no stamp may run after a read has missed it. If it is first seen in a
+                        // generation that follows no loss, that is its own generation.
+                        let follows_no_loss = view.generation == 0
+                            || !client.may_have_lost_data(committee.shard(world.scenario.shards));
                         let is_own = link.epoch().config().stamps().next().is_none()
-                            && view.generation == 0
+                            && follows_no_loss
                             && first == view.generation_id;
+                        // The founding of a committee that a proof has brought back is answered as a retry.
                         assert!(
-                            !has_run || is_own,
-                            "{} was founded again",
-                            link.epoch().committee()
+                            !has_run || is_own || proofs.may_have_restored(&committee),
+                            "{committee} was founded again"
                         );
                     }
                     Err(Failure::Refused(Refusal::Interrupted)) if it.acknowledged_in.is_some() => {
