@@ -19,5 +19,6 @@
 
 **What it does not do.** A policy that reads ahead without bound, answers in turn, and takes over three seconds for each line looked like one that gathers. A silence now counts only from when a line was given, and only once it is three seconds longer than the one before the last answer. In a test, such a policy had been given all 60 lines, and now has under 20.
 Before its first answer, the two policies have done exactly the same. So it can then still get 256 lines of one committee, and `nor_for_its_first_silence` is expected to fail.
+We looked again at giving no places for a first silence. That would stop a policy which holds some lines for an outside answer while it judges others: if its first `--jobs` lines are held, it gets no more until its timeout. Up to that point it too has done the same as the slow one, so one of the two must be served badly.
 
 **Tests.** The first two of [`policies.rs`](../../../crates/quorate/tests/users/programs/policies.rs), and `no_payload_puts_a_character_in_a_programs_line_at_which_some_readers_end_it` in [`programs.rs`](../../../crates/quorate/tests/users/programs.rs).

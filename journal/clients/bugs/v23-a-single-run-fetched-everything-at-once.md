@@ -11,4 +11,4 @@ A fixed bound would have slowed a fast link with long round trips, and a list do
 
 **Test.** `a_single_run_fetches_only_a_few_decisions_until_its_link_has_carried_some` holds every fetch back, and counts them. The tester's slow link was not tried again.
 
-**What is left.** A link that cannot carry eight decisions within `--timeout` still needs a longer one. Small decisions earn places that large ones then flood (Y113). The shared places also [let one shard hold up the others](y114-a-silent-shard-held-up-a-single-run.md).
+**What is left.** A link that cannot carry eight decisions within `--timeout` still needs a longer one. Small decisions earned places that large ones then flooded ([Y113](y113-a-single-run-floods-its-link-after-small-decisions.md)). The shared places also [let one shard hold up the others](y114-a-silent-shard-held-up-a-single-run.md).

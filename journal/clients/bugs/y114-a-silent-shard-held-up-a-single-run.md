@@ -14,4 +14,4 @@ The first fix gave every shard a place of its own. The next tester spread V23's 
 
 **Cost.** One read of the network's map for each run, and at first up to three more fetches.
 
-**What is left.** Four silent shards that each have a backlog still hold up the rest for one timeout. Large decisions on a slow link can still time out (Y113). A run that tried a fetch again would end both, and could do without these places.
+**What is left.** Four silent shards that each have a backlog still hold up the rest for one timeout. A run now [tries again](y113-a-single-run-floods-its-link-after-small-decisions.md) what has timed out.

@@ -1,6 +1,6 @@
 # Z59: a signer's backlog lets another committee's decisions expire
 
-> Open. A decision that has become late waits behind the timely ones of every committee. This is a regression of 0.10.0.
+> A decision that had become late waited behind the timely ones of every committee. Committees now take turns. This was a regression of 0.10.0.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
 
@@ -8,8 +8,16 @@
 
 **Cause.** By reading, a decision is [late](../slow-keys.md) after a quarter of its life, and its time with the policy counts. It then gets a turn only when nothing timely waits. All committees share that queue, and a day-long backlog stays timely for six hours. So an opener chooses its own priority. With lives of two seconds, half a second is enough.
 
-**Cures.** None has been tried. Lateness should order only one committee's decisions, and the committees should take turns.
+**Fix.** Each of the signer's queues goes in rounds, and a committee has one turn in each. Lateness orders a committee's own decisions, and the committees within a round. So a committee waits for at most two turns of each other one, whatever lives their openers choose.
 
-**Test.** `a_late_decision_waits_for_no_backlog_of_another_committee` in [`open_bugs.rs`](../../../crates/quorate/tests/users/open_bugs.rs). It goes by the order in which the policy is asked. It is expected to fail.
+| Option, by reasoning only | Why not |
+|---|---|
+| Plain turns, in the order of arrival | If an overload is spread over many committees, that is the queue of 0.9.0, in which each decision reaches the key as it expires |
+| Every second turn ignores lateness | Such an overload would waste half of the key's signatures |
+| Leave the policy's time out of the lateness | A wait at an earlier stage still makes a decision late, and the opener still chooses its priority |
 
-The same report had `signer --once` time out behind its own downloads. That is [V23](v23-a-single-run-fetched-everything-at-once.md). Its first case now passes on real processes, but [mixed sizes still fail](y113-a-single-run-floods-its-link-after-small-decisions.md).
+**Cost.** A committee with much work now gets the same share of a full key as one with little. The start of a round sorts the committees that wait.
+
+**Tests.** `a_late_decision_waits_for_no_backlog_of_another_committee` in [`policies.rs`](../../../crates/quorate/tests/users/programs/policies.rs) was the expected failure. In [`turns.rs`](../../../crates/daemons/src/signer/turns.rs), one test bounds the wait behind floods with long and with short lives. Another demands the key's whole rate from an overload that is spread over 1 to 400 committees.
+
+The same report had `signer --once` time out behind its own downloads. That is [V23](v23-a-single-run-fetched-everything-at-once.md), and its rest is [Y113](y113-a-single-run-floods-its-link-after-small-decisions.md).

@@ -14,6 +14,7 @@ mod epochs;
 mod fresh;
 mod latency;
 mod monitor;
+mod once;
 mod places;
 mod policy;
 mod program;
@@ -27,22 +28,23 @@ use crate::retry::{FIRST_PAUSE, LONGEST_PAUSE, pauses};
 use anyhow::{Context, Result, ensure};
 use epochs::Epochs;
 use fresh::FreshEpochs;
-use futures_util::future::{self, LocalBoxFuture};
+use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use latency::Timed;
 use monitor::Monitor;
+use once::Fetches;
 use places::{LATELY, Places};
 use quorate_client::guards::Hindsight;
-use quorate_client::{VerifiedCertificate, now_ms};
+use quorate_client::now_ms;
 use quorate_crypto::BulkVerifier;
 use quorate_keys::Signer;
 use quorate_protocol::reply::{DecisionView, Outcome};
 use quorate_protocol::stream::{Invitation, Notice};
 use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Name, Refusal, ShardId, Topic};
-use quorate_session::error::{all_reached, is_unknown, usage};
+use quorate_session::error::{is_unknown, usage};
 use quorate_session::{IN_FLIGHT, Session};
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -59,10 +61,6 @@ const MAX_IN_HAND: usize = 100_000;
 const MOST_DIRECT: usize = 4096;
 /// Of those, from one committee, if the policy answers so many promptly.
 const DIRECT_PER_COMMITTEE: usize = 256;
-/// A single run fetches so many decisions at once, until it has seen what its link carries.
-const FIRST_FETCHES: usize = 7;
-/// And so many more, of which a shard has at most one. A silent shard can fill the other places.
-const SPARE_FETCHES: usize = 4;
 /// A decision that must wait for its committee's turn keeps no larger payload, but reads it again.
 const KEPT_PAYLOAD_BYTES: usize = 2048;
 /// How long after its deadline a queued decision is read, to see whether it has expired.
@@ -107,7 +105,7 @@ struct Found {
 
 impl Found {
     fn listed(view: &DecisionView) -> Self {
-        let urgency = Urgency::new(view.deadline_ms);
+        let urgency = Urgency::new(view.committee, view.deadline_ms);
         Self { committee: view.committee, id: view.id, urgency, invitation: None }
     }
 }
@@ -141,11 +139,8 @@ pub struct Daemon<'a, P> {
     options: Options,
     /// Decisions being fetched, judged or voted on.
     active: Rc<Turns>,
-    /// Of those, the ones being fetched, in a run that tries each only once.
-    fetches: OnceCell<Places>,
-    spare_fetches: Rc<Turns>,
-    /// Each shard's turn at one of those.
-    spare_turns: OnceCell<Vec<Rc<Turns>>>,
+    /// Of those, the ones being fetched, in a single run.
+    fetches: RefCell<Option<Rc<Fetches>>>,
     /// Of those, the ones with the policy or the key.
     jobs: Rc<Turns>,
     direct: Rc<Turns>,
@@ -183,9 +178,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
             last_silence: Cell::default(),
             last_answer: Instant::now().into(),
             active: Turns::new(IN_FLIGHT.max(options.jobs.into())),
-            fetches: OnceCell::new(),
-            spare_fetches: Turns::new(SPARE_FETCHES),
-            spare_turns: OnceCell::new(),
+            fetches: RefCell::default(),
             jobs: Turns::new(options.jobs.into()),
             options,
             direct: Turns::new(MOST_DIRECT),
@@ -206,21 +199,6 @@ impl<'a, P: Policy> Daemon<'a, P> {
 
     fn covers(&self, committee: Name) -> bool {
         self.options.committees.is_empty() || self.options.committees.contains(&committee)
-    }
-
-    /// Tries once at each decision that waits now. It fails if a shard did not say what waits.
-    pub async fn run_once(&self) -> Result<Vec<Result<Verdict>>> {
-        let client = self.session.client()?;
-        let inbox = client.inbox(self.signer.public_key()).await?;
-        let shards = client.network().await?.shards;
-        self.spare_turns.get_or_init(|| shards.iter().map(|_| Turns::new(1)).collect());
-        self.fetches
-            .get_or_init(|| Places::new(FIRST_FETCHES, IN_FLIGHT.max(self.options.jobs.into())));
-        let found = inbox.decisions.iter().filter(|view| self.covers(view.committee));
-        let judge = async |view| self.judge_and_log(&Found::listed(view)).await;
-        let results = future::join_all(found.map(judge)).await;
-        all_reached(&inbox.unreachable)?;
-        Ok(results)
     }
 
     /// Returns only if the service turns it away. To stop it, drop the future.
@@ -304,7 +282,8 @@ impl<'a, P: Policy> Daemon<'a, P> {
                 match notice {
                     Notice::Decision(invitation) if self.covers(invitation.open.body.committee) => {
                         let (committee, id) = (invitation.open.body.committee, invitation.id);
-                        let urgency = Urgency::new(invitation.open.body.terms.deadline_ms);
+                        let urgency =
+                            Urgency::new(committee, invitation.open.body.terms.deadline_ms);
                         let invitation = self.policy.takes_invitations().then_some(invitation);
                         found.send(Found { committee, id, urgency, invitation }).await?;
                     }
@@ -460,14 +439,17 @@ impl<'a, P: Policy> Daemon<'a, P> {
     /// This machine has been told of a later epoch, and must not follow a restored fleet back before it.
     async fn pin(&self, committee: Name) {
         let read = async || {
-            let _active = self.active.take(Urgency::never_late()).await;
+            let _active = self.active.take(Urgency::never_late(committee)).await;
             self.read_live(committee).await
         };
         persist(self.log, read).await;
     }
 
-    async fn judge_and_log(&self, found @ &Found { committee, id, .. }: &Found) -> Result<Verdict> {
-        let result = self.judge_any_way(found).await;
+    async fn judge_and_log(&self, found: &Found) -> Result<Verdict> {
+        self.logged(found, self.judge_any_way(found).await)
+    }
+
+    fn logged(&self, found: &Found, result: Result<Verdict>) -> Result<Verdict> {
         let counter = match &result {
             Ok(Verdict::Needless) => None,
             Ok(Verdict::Voted(Choice::Approve)) => Some(&self.monitor.approved),
@@ -477,7 +459,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
         };
         counter.inspect(|count| _ = count.fetch_add(1, Relaxed));
         self.monitor.is_failing.store(result.is_err(), Relaxed);
-        self.log.judged(committee, id, &result)?;
+        self.log.judged(found.committee, found.id, &result)?;
         result
     }
 
@@ -500,28 +482,6 @@ impl<'a, P: Policy> Daemon<'a, P> {
                 return Ok(verdict);
             }
         }
-    }
-
-    /// Each fetch earns a place for a few seconds, so no more are sent than a slow link carries in that time.
-    async fn fetch(&self, found: &Found) -> Result<VerifiedCertificate> {
-        let fetch = self.session.decision(found.committee, found.id);
-        let Some((places, turns)) = self.fetches.get().zip(self.spare_turns.get()) else {
-            return fetch.await;
-        };
-        let turn = &turns[found.committee.shard(turns.len() as ShardId) as usize];
-        let spare = async {
-            (turn.take(found.urgency).await, self.spare_fetches.take(found.urgency).await)
-        };
-        let _place = tokio::select! {
-            biased;
-            place = places.take(found.urgency) => (place, None),
-            (turn, place) = spare => (place, Some(turn)),
-        };
-        let began = Instant::now();
-        let fetched = fetch.await;
-        // While the service is down, places last longer, so that the run still ends soon.
-        places.earn(if fetched.is_ok() { Duration::ZERO } else { began.elapsed() });
-        fetched
     }
 
     /// `None` if the committee rotated while the key signed, or a doubt is news to the policy.
