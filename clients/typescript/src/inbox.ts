@@ -6,6 +6,7 @@ import { type Handle, call } from "./core.js";
 import { Failure, Invalid, Unknown } from "./errors.js";
 import { checkFields } from "./input.js";
 import { Decision, type DecisionItem, type ProposalItem, Rotation } from "./items.js";
+import { Latecomers } from "./latecomers.js";
 import { type StreamOptions, pinsOf } from "./streams.js";
 import { isFinal } from "./transport.js";
 import { persistently, sleep, tellOf, waitOut } from "./waiting.js";
@@ -38,6 +39,15 @@ interface Heard {
   sign: Sign;
 }
 
+const CAUGHT_UP: Heard = {
+  items: [],
+  caught_up: true,
+  unrecognized: [],
+  strangers: [],
+  contradicted: [],
+  sign: "caught_up",
+};
+
 interface Verdict {
   behind: string | null;
   is_unserved: boolean;
@@ -64,8 +74,21 @@ export class Inbox {
   }
 
   /** It begins with what is waiting. */
-  async *follow(): AsyncGenerator<InboxBatch, never> {
-    const [{ session }, options, inbox] = [this.#client, this.#options, this.#handle];
+  async *follow(): AsyncGenerator<InboxBatch, void> {
+    const [{ session }, inbox] = [this.#client, this.#handle];
+    const latecomers = new Latecomers((events, signal) => {
+      const options = { ...this.#options, signal };
+      return persistently(options, () => session.run<Heard>("notices", { inbox, events }, options));
+    }, this.#options.signal);
+    try {
+      yield* this.#follow(latecomers);
+    } finally {
+      latecomers.close();
+    }
+  }
+
+  async *#follow(latecomers: Latecomers<Heard>): AsyncGenerator<InboxBatch, void> {
+    const [{ session }, options] = [this.#client, this.#options];
     const timeout_ms = Math.min(Math.ceil(session.transport.timeoutMs), Number.MAX_SAFE_INTEGER);
     let [since, state]: [number, object?] = [performance.now()];
     const waitedMs = () => Math.ceil(performance.now() - since);
@@ -79,10 +102,17 @@ export class Inbox {
       try {
         for await (const events of session.transport.events(this.#path, options.signal)) {
           const waited = waitedMs();
-          const hear = () => session.run<Heard>("notices", { inbox, events }, options);
-          const { items, caught_up, sign, ...lacking } = await persistently(options, hear);
-          note(sign, waited);
-          yield { items: items.map((it) => this.#item(it)), caughtUp: caught_up, ...lacking };
+          const { late, prompt } = await latecomers.hear(events);
+          note(prompt.sign === "beat" && events.length > 0 ? "news" : prompt.sign, waited);
+          if (prompt.caught_up && latecomers.putLast(CAUGHT_UP)) prompt.caught_up = false;
+          const all = [...late, prompt];
+          yield {
+            items: all.flatMap((it) => it.items).map((it) => this.#item(it)),
+            caughtUp: all.some((it) => it.caught_up),
+            unrecognized: all.flatMap((it) => it.unrecognized),
+            strangers: all.flatMap((it) => it.strangers),
+            contradicted: all.flatMap((it) => it.contradicted),
+          };
           since = performance.now();
         }
       } catch (error) {
