@@ -4,7 +4,7 @@ use crate::rest::Rest;
 use crate::{Client, Permit};
 use futures_util::future::{Either, FutureExt, OptionFuture};
 use quorate_protocol::{Failure, Refusal, Request, Response};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
@@ -15,35 +15,68 @@ const PAUSE: Duration = Duration::from_millis(100);
 
 /// Governance has a rate of its own, and so a line.
 #[derive(Default)]
-pub(crate) struct Lines([Mutex<Line>; 2]);
+pub(crate) struct Lines([Arc<Line>; 2]);
 
 /// Refused requests are sent again in turn, or they would starve one another.
+///
+/// A feed has a read that asks to wait for each of its shards. Those get only every second turn while others
+/// wait, since each kind has a queue of which only the first holds a turn.
 #[derive(Default)]
 struct Line {
+    queues: [tokio::sync::Mutex<()>; 2],
+    times: Mutex<Times>,
+}
+
+#[derive(Default)]
+struct Times {
     last_turn: Option<Instant>,
     last_gap: Duration,
     last_through: Option<Instant>,
 }
 
 impl Lines {
-    fn of(&self, request: &Request) -> MutexGuard<'_, Line> {
-        self.0[usize::from(request.is_governance())].lock().expect("no holder of this lock panics")
+    fn of(&self, request: &Request) -> &Arc<Line> {
+        &self.0[usize::from(request.is_governance())]
     }
 }
 
 impl Line {
-    fn next_turn(&mut self, gap: Duration, waiting_since: Instant) -> Option<Instant> {
-        let now = Instant::now();
-        self.last_gap = gap;
-        let is_moving =
-            now < self.last_through.unwrap_or(waiting_since).max(waiting_since) + PATIENCE;
-        is_moving.then(|| *self.last_turn.insert(self.last_turn.unwrap_or(now).max(now) + gap))
+    fn times(&self) -> MutexGuard<'_, Times> {
+        self.times.lock().expect("no holder of this lock panics")
+    }
+
+    /// A task does the waiting, so that a caller who is slow to poll holds up nobody.
+    fn turn(self: &Arc<Self>, is_poll: bool, gap: Duration) -> impl Future<Output = ()> + use<> {
+        let (line, came) = (self.clone(), Instant::now());
+        let wait = async move {
+            let _first = line.queues[usize::from(is_poll)].lock().await;
+            let turn = {
+                let last = &mut line.times().last_turn;
+                *last.insert(last.unwrap_or(came).max(came) + gap)
+            };
+            sleep_until(turn).await;
+        };
+        tokio::spawn(wait).map(drop)
+    }
+
+    /// Returns false at once if the line has stood still for too long.
+    async fn await_turn(
+        self: &Arc<Self>,
+        request: &Request,
+        gap: Duration,
+        since: Instant,
+    ) -> bool {
+        self.times().last_gap = gap;
+        let last_through = self.times().last_through.unwrap_or(since).max(since);
+        let is_moving = Instant::now() < last_through + PATIENCE;
+        OptionFuture::from(is_moving.then(|| self.turn(request.wait_ms() > 0, gap))).await.is_some()
     }
 
     /// Nothing unless others wait.
-    fn turn_behind_others(&mut self) -> Option<Instant> {
-        let last = self.last_turn.filter(|it| *it > Instant::now())?;
-        Some(*self.last_turn.insert(last + self.last_gap))
+    fn turn_behind_others(self: &Arc<Self>) -> Option<impl Future<Output = ()> + use<>> {
+        let others_wait = self.queues.iter().any(|it| it.try_lock().is_err());
+        let gap = self.times().last_gap;
+        others_wait.then(|| self.turn(true, gap))
     }
 }
 
@@ -67,13 +100,17 @@ fn gap(request: &Request, failure: Option<&Failure>) -> Option<Duration> {
 }
 
 impl Client {
+    /// Whether a request has lately had to wait for a limit. Two that are sent at once may then both be refused.
+    pub fn has_met_a_limit(&self) -> bool {
+        self.lines.0[0].times().last_turn.is_some_and(|it| Instant::now() < it + PATIENCE)
+    }
+
     /// For a refused `request` that must follow a read at once: waits for a turn that has room for both.
     /// Returns false if `failure` is no limit that is worth waiting out.
     pub async fn await_room_for_two(&self, request: &Request, failure: &Failure) -> bool {
         // Two turns, since the one before may be followed by first tries that take all that is left.
-        let turn = gap(request, Some(failure))
-            .and_then(|gap| self.lines.of(request).next_turn(2 * gap, Instant::now()));
-        OptionFuture::from(turn.map(sleep_until)).await.is_some()
+        let Some(gap) = gap(request, Some(failure)) else { return false };
+        self.lines.of(request).await_turn(request, 2 * gap, Instant::now()).await
     }
 
     /// [`Client::call`], which sends it now, and not when the future is first polled, unless it must queue.
@@ -95,7 +132,7 @@ impl Client {
             None => Either::Left(self.start(request)),
             Some(turn) => {
                 let client = self.clone();
-                Either::Right(Box::pin(sleep_until(turn).then(move |()| client.start(request))))
+                Either::Right(Box::pin(turn.then(move |()| client.start(request))))
             }
         };
         async move {
@@ -106,15 +143,14 @@ impl Client {
             let Some((client, request)) = again.as_deref() else { return (response, permit) };
             let since = Instant::now();
             let mut gap_now = gap(request, response.answer.as_ref().err());
-            while let Some(turn) =
-                gap_now.and_then(|gap| client.lines.of(request).next_turn(gap, since))
+            while let Some(each) = gap_now
+                && Box::pin(client.lines.of(request).await_turn(request, each, since)).await
             {
-                sleep_until(turn).await;
                 permit = Permit::begin();
                 response = client.start(request.clone()).await;
                 gap_now = gap(request, response.answer.as_ref().err());
                 if gap_now.is_none() {
-                    client.lines.of(request).last_through = Some(Instant::now());
+                    client.lines.of(request).times().last_through = Some(Instant::now());
                 }
             }
             (response, permit)
@@ -123,14 +159,21 @@ impl Client {
 }
 
 /// At one request a second, beside a feed's idle poll of each of 64 shards.
-#[test]
-#[should_panic(expected = "open bug U3: ")]
-fn a_refused_read_does_not_wait_behind_idle_polls() {
-    let (mut line, gap) = (Line::default(), Duration::from_secs(2));
-    // The line is not empty, however slowly this test runs.
-    let first = *line.last_turn.insert(Instant::now() + Duration::from_secs(3600));
-    line.last_gap = gap;
-    (0..64).for_each(|_| assert!(line.turn_behind_others().is_some()));
-    let wait = line.next_turn(gap, Instant::now()).unwrap() - first;
-    assert!(wait <= 2 * gap, "open bug U3: it waits {wait:?}");
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_refused_read_does_not_wait_behind_idle_polls() {
+    use futures_util::future::join_all;
+    let (line, gap, began) = (Arc::<Line>::default(), Duration::from_secs(2), Instant::now());
+    let gaps = move |()| began.elapsed().as_secs() / 2;
+    let polls = tokio::spawn(join_all((0..64).map(|_| line.turn(true, gap).map(gaps))));
+    tokio::time::sleep(gap / 2).await;
+    assert_eq!(line.turn(false, gap).map(gaps).await, 2);
+
+    // Nor do the polls starve behind a backlog, and together they keep to the rate.
+    let reads = join_all((0..100).map(|_| line.turn(false, gap).map(gaps))).await;
+    let polls = polls.await.unwrap();
+    assert!(polls.iter().all(|it| *it < 2 * 64));
+    let mut all = [polls, reads, vec![2]].concat();
+    all.sort();
+    assert_eq!(all, Vec::from_iter(1..=165));
 }

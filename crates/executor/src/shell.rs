@@ -7,6 +7,7 @@ use crate::record::{Approval, Changes, Followed, Horizon, Order, Origin, Record}
 use crate::store::{Location, Stays, Store};
 use crate::{Halt, blind_skips};
 use anyhow::{Context, Error, Result, anyhow, ensure};
+use futures_util::future::OptionFuture;
 use futures_util::future::{LocalBoxFuture, join_all};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt};
@@ -528,8 +529,10 @@ impl<'a, H: Host> Shell<'a, H> {
                 self.permits.extend(names.iter().map(|it| (*it, Permit::begin())));
                 let together = prover.attest(names.to_vec()).boxed_local().shared();
                 for &committee in names {
-                    let check = self.unless_confirmed(shard, committee, check.clone());
-                    let word = unless_lost(prover.word(committee, together.clone()), check);
+                    let early = self.is_check_due(shard, committee).then(|| check.clone());
+                    let word = beside(prover.word(committee, together.clone()), early);
+                    let word =
+                        unless_lost(word, self.unless_confirmed(shard, committee, check.clone()));
                     self.spawn(word.map(move |it| Event::Word(committee, it)));
                 }
             }
@@ -545,6 +548,14 @@ impl<'a, H: Host> Shell<'a, H> {
             let has_lost = footing.ask(&host.client().reader(), shard, place, reach).await?;
             Ok(has_lost.then_some(GoneBack(shard)))
         }
+    }
+
+    /// Whether to ask the feed beside the attestation, so that both fit a permit on a slow link. Under a rate the two
+    /// would take each other's turn.
+    fn is_check_due(&self, shard: ShardId, committee: Name) -> bool {
+        let lasts = |last| self.footing.lasts(shard, Moment::now(), |reach| last < reach);
+        self.machine.last_ready(committee).is_some_and(|last| !lasts(last))
+            && !self.host.client().has_met_a_limit()
     }
 
     /// An answer counts for all that was read before it was asked for, wherever the bookmark has moved since. If a
@@ -654,7 +665,17 @@ struct GoneBack(ShardId);
 
 type Footed = Result<Option<GoneBack>, quorate_client::Error>;
 
-/// A word that holds every approval starts nothing, so the feed is not asked then.
+/// Runs `other` for as long as `main` takes.
+async fn beside<T>(main: impl Future<Output = T>, other: Option<impl Future>) -> T {
+    let other = OptionFuture::from(other).then(|_| std::future::pending());
+    tokio::select! {
+        biased;
+        done = main => done,
+        never = other => never,
+    }
+}
+
+/// A word that holds every approval starts nothing, so it does not wait for the feed.
 async fn unless_lost(
     word: impl Future<Output = Result<Word>>,
     footing: impl Future<Output = Footed>,

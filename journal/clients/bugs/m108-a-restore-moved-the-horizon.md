@@ -26,4 +26,6 @@ Both have a test in `record.rs` that is expected to fail. We left them, since ea
 | A restore and a restart | The approval has an unknown generation and a date past the horizon. So has an old one from a generation whose clocks were fast | The feed would have to say which generations came before the first read |
 | Fast clocks | A new and an old decision can have the same date | The state would have to keep the id of each old decision that has a fast date, in place of one date |
 
+By reasoning, the second cure would pay twice where the present rule refuses. Suppose that fast clocks dated two decisions 300 and 900, that a lost state paid both, and that a resume then lost the first one's approval. A new state reads only the second. When the first is approved again, its date, its generation and its place in the feed are those of the new decision in the test. Only the raised date bars it. So the state cannot know, and it refuses and says so.
+
 **Tests.** `a_state_that_began_after_the_backup_pays_what_the_restored_fleet_approves` and `a_first_run_that_is_killed_as_it_catches_up_still_counts_as_the_first` in [`lost_states.rs`](../../../crates/quorate/tests/users/executor/lost_states.rs). A unit test in [`record.rs`](../../../crates/executor/src/record.rs) covers a restore amid the first read.

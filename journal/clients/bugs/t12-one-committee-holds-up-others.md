@@ -8,6 +8,8 @@
 
 **Fix.** A hung payment gives up its place, the state is a database, and that approval stops the executor with 6: [executor-machine](../executor-machine.md#places). A committee's first payment can still wait behind untried ones that hang.
 
+No order can end that wait. Of 500 first payments that come together, any may be the sound one, and whichever is tried last waits for 500 / `--jobs` seconds. Only more starts a second would help, and the bound on those is what `--jobs` promises to a machine whose payments are merely slow.
+
 **Tests.** The record does not say whether each was seen to fail without the fix. Three of the tester's scripts pass unchanged. The one for the retention passes once its executor is given `--genesis`.
 
 - [`more_committees_than_there_are_jobs_hang_and_another_is_still_paid`](../../../crates/quorate/tests/users/executor/programs.rs)

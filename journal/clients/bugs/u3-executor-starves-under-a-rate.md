@@ -29,7 +29,20 @@ That was my whole guess, and both still starved, for two more causes:
 
 `an_executor_pays_although_its_feeds_alone_would_take_its_whole_rate`, `a_signer_approves_at_one_request_a_second`, `one_run_of_a_signer_gives_up_nothing_at_a_few_requests_a_second` and `an_executor_pays_at_one_request_a_second` failed before.
 
-A credential with a rate of 1 gains one request of burst. Such rates are still slow, since a refused request waits behind one poll for each shard. With 20 shards at one request a second, an executor paid after 78 s, and then every 24 s.
+A credential with a rate of 1 gains one request of burst. Such rates were still slow, since a refused request waited behind one poll for each shard. With 20 shards at one request a second, an executor paid after 78 s, and then every 24 s.
 With 64 shards at one a second, or 256 at three, it had paid nothing when those runs ended after 130 s, which is about one pass over its shards. That is slow, and not stuck: in a longer run with 64 shards, two payments came within 190 s and 300 s. Python's feed was not measured. `--committee` follows only one shard.
-`a_refused_read_does_not_wait_behind_idle_polls` shows that wait, and is expected to fail. A line of their own for the polls was not tried.
-By reading, it is not safe. The one line takes half the rate, so two would leave nothing for the payer's last look, which is of no use once it has waited.
+
+## The wait behind idle polls (K93)
+
+**Fix.** The line has two queues, one for reads that ask to wait and one for the rest. Only the first of each holds a turn, so they alternate, and either has all turns while the other is empty. Together they still take half the rate.
+
+| Option, by reasoning only | Why not |
+|---|---|
+| A line of their own for the polls | Two lines would leave nothing for the payer's last look, which is of no use once it has waited |
+| Other reads always go first | One shard's backlog would keep the executor from hearing of any other shard's approvals |
+
+**Cost.** A request that waits for a limit has a task. While other reads wait, a pass over the shards takes up to twice as long.
+
+**What is left.** An approval is found only when its shard is polled. That takes up to two seconds for each shard at one request a second, and no order of requests could make it less than one.
+
+**Test.** `a_refused_read_does_not_wait_behind_idle_polls` in [`limits.rs`](../../../crates/client/src/limits.rs) was the expected failure. It is rewritten for the new line, with the same bound.

@@ -32,3 +32,11 @@
 | At 5 | 128 | 128 of 130 | 124 of 128 |
 
 **Tests.** In [`slow_checks.rs`](../../../crates/quorate/tests/users/executor/slow_checks.rs), `it_pays_while_approvals_keep_coming` fails without the fix, and `a_check_counts_for_no_approval_that_was_read_after_it` guards against the first option. Our first relay for them held up its whole stream, and the executor went around it by the address in the node's map. The tester's script exits with 0.
+
+## The lapsed permits on a slow link
+
+**Fix.** The executor asks the feed beside the attestation if its last answer does not cover the payment, or will run out within two round trips. It judges the answers as before, so the time for which one counts is the same. For a minute after a request has waited for a limit it asks one after the other, since [the two would take each other's turn](y111-payers-pay-on-after-a-resume.md).
+
+**Cost.** A check is wasted if the attestation shows a new freeze. Under a small quota nothing changes: the check is one more request, and only a signature over both the committee and the bookmark could save it.
+
+**Test.** `a_check_does_not_wait_for_the_attestation` drops all attestations, and waits for a check.

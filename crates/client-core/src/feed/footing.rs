@@ -46,6 +46,14 @@ impl<R: Copy> Footing<R> {
             || planted!("payer-believes-its-generation")
     }
 
+    /// Whether that will still be so after two more round trips like its own.
+    pub fn lasts(&self, shard: ShardId, now: Moment, is_enough: impl FnOnce(R) -> bool) -> bool {
+        let confirmed = self.confirmed().get(&shard).copied();
+        let margin = |it: &Confirmation<R>| 2 * (it.life_ms - PERMIT_MS) / STRETCH;
+        self.stands(shard, now, is_enough)
+            && confirmed.is_none_or(|it| now.ms_since(it.asked) + margin(&it) < it.life_ms)
+    }
+
     /// Whether the feed tells of a loss to a reader that stands at `after`, which is as far as `reach`.
     pub async fn ask(
         &self,

@@ -18,6 +18,7 @@ use tonic::{Request, Response, Status, Streaming, transport::Channel};
 struct Checks {
     are_dropped: AtomicBool,
     one_was_dropped: AtomicBool,
+    drops_attestations: AtomicBool,
     /// The relay's. It replaces the node's in every map, so that the executor cannot go around the relay.
     address: OnceLock<String>,
 }
@@ -27,6 +28,11 @@ struct Delaying(QuorateClient<Channel>, Arc<Checks>);
 
 async fn forward(request: pb::TaggedRequest, checks: Arc<Checks>) -> Option<pb::RequestBatch> {
     let decoded = quorate_api::decode_request(request.request.clone()).unwrap();
+    if matches!(decoded, quorate_protocol::Request::Attest { .. })
+        && checks.drops_attestations.load(SeqCst)
+    {
+        return None;
+    }
     if matches!(decoded, quorate_protocol::Request::Outcomes(it) if !it.selection.proofs) {
         if checks.are_dropped.load(SeqCst) {
             checks.one_was_dropped.store(true, SeqCst);
@@ -103,5 +109,19 @@ fn a_check_counts_for_no_approval_that_was_read_after_it() {
     checks.are_dropped.store(true, SeqCst);
     desk.approve("treasury", "second", "alice bob");
     until("it pays, or checks", || checks.one_was_dropped.load(SeqCst) || desk.paid().len() > 1);
+    assert_eq!(desk.paid(), ["first"], "{}", desk.read("notes"));
+}
+
+/// Otherwise a payment would take two round trips, and a slow link's permits would lapse.
+#[test]
+fn a_check_does_not_wait_for_the_attestation() {
+    let (desk, checks) = (treasury("--nodes 1 --shards 1"), Arc::<Checks>::default());
+    let _running = follow(&desk, checks.clone());
+    desk.approve("treasury", "first", "alice bob");
+    until("it pays", || desk.paid() == ["first"]);
+    checks.drops_attestations.store(true, SeqCst);
+    checks.are_dropped.store(true, SeqCst);
+    desk.approve("treasury", "second", "alice bob");
+    until("it checks", || checks.one_was_dropped.load(SeqCst));
     assert_eq!(desk.paid(), ["first"], "{}", desk.read("notes"));
 }
