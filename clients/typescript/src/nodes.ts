@@ -10,6 +10,9 @@ export class Nodes {
   current: string;
   readonly #alwaysTls: boolean;
   #origins: Map<number, string>;
+  /** The file's only origin may be a balancer's, until a node lists it as its own. */
+  #balancer: string | undefined;
+  readonly #isShared: boolean;
   #listed = new Map<number, string>();
   #rosterVersion = -1;
 
@@ -18,6 +21,8 @@ export class Nodes {
     const origins = cluster.nodes.map(({ id, address }) => [id, this.#originOf(address)] as const);
     this.#origins = new Map(gateway === undefined ? origins : [[0, secureOrigin(gateway)]]);
     this.current = this.#any();
+    this.#balancer = this.count === 1 ? this.current : undefined;
+    this.#isShared = this.#origins.size > 1;
   }
 
   get count(): number {
@@ -31,16 +36,23 @@ export class Nodes {
     this.current = order[(order.indexOf(origin) + strideOf(order.length)) % order.length] ?? origin;
   }
 
-  /** The file's address for a node stands until that node moves, since it may be a tunnel's. */
+  /**
+   * The file's address for a node stands until that node moves, since it may be a tunnel's. One that all its
+   * nodes share is a balancer's, and serves for new nodes too. That of its only node may be, so it is kept.
+   */
   follow({ nodes, roster_version, next_node }: NetworkView): void {
     const listed = new Map(nodes.map((it) => [it.id, it.client_address]));
     if (roster_version <= this.#rosterVersion || listed.size === 0) return;
+    const isOwn = (address: string) => this.#originOf(address) === this.#balancer;
+    if (this.#balancer && [...listed.values()].some(isOwn)) this.#balancer = undefined;
+    if (this.#balancer && this.#isShared) return;
     // The file may name nodes that are newer than this view.
     const origins = new Map([...this.#origins].filter(([id]) => listed.has(id) || id >= next_node));
     for (const [id, address] of listed) {
       const hasMoved = (this.#listed.get(id) ?? address) !== address;
       if (hasMoved || !origins.has(id)) origins.set(id, this.#originOf(address));
     }
+    if (this.#balancer) origins.set(-1, this.#balancer);
     [this.#origins, this.#listed, this.#rosterVersion] = [origins, listed, roster_version];
     if (![...origins.values()].includes(this.current)) this.current = this.#any();
   }

@@ -28,3 +28,25 @@ test("the next try leaves a zone of adjacent nodes", () => {
     assert.ok(zones.every((zone, at) => zone !== zones[at + 1]));
   }
 });
+
+test("the file's only address outlasts its nodes, unless it was their own", () => {
+  const map = (id, client_address) => ({
+    nodes: [{ id, client_address }],
+    roster_version: id,
+    next_node: 3,
+  });
+  for (const [address, ids, expected] of [
+    ["balancer:1", [0, 1], ["https://balancer:1"]],
+    ["balancer:1", [0], ["https://balancer:1", "https://new:1"]],
+    ["old:1", [0], ["https://new:1"]],
+  ]) {
+    const nodes = new Nodes({ nodes: ids.map((id) => ({ id, address })) }, undefined);
+    nodes.follow(map(0, "old:1"));
+    nodes.follow(map(2, "new:1"));
+    const origins = Array.from({ length: nodes.count }, () => {
+      nodes.leave(nodes.current);
+      return nodes.current;
+    });
+    assert.deepEqual(origins.sort(), expected);
+  }
+});

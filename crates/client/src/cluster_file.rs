@@ -166,8 +166,7 @@ impl ClusterFile {
     /// Gives back the addresses that somebody put into the `old` file in place of the nodes' own.
     /// If every entry had the same one, new nodes get it too.
     pub fn keep_gateways(&mut self, old: &Self, is_gateway: impl Fn(&NodeEntry) -> bool) {
-        let is_common = |it: &&NodeEntry| old.nodes.iter().all(|other| other.address == it.address);
-        let common = old.nodes.first().filter(is_common);
+        let common = NodeEntry::common(&old.nodes);
         for node in &mut self.nodes {
             let before = old.nodes.iter().find(|it| it.id == node.id).or(common);
             if let Some(before) = before.filter(|it| it.address != node.address && is_gateway(it)) {
@@ -283,5 +282,12 @@ impl std::fmt::Debug for ClusterFile {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let mut fields = f.debug_struct("ClusterFile");
         fields.field("network", &self.network).field("nodes", &self.nodes).finish_non_exhaustive()
+    }
+}
+
+impl NodeEntry {
+    /// The first, if all have its address. That is a balancer's if there are several, and may be if there is one.
+    pub(crate) fn common(all: &[Self]) -> Option<&Self> {
+        all.first().filter(|first| all.iter().all(|it| it.address == first.address))
     }
 }

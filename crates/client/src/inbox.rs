@@ -1,6 +1,6 @@
 //! Following what some keys can vote on, over one stream to any node.
 
-use crate::Client;
+use crate::{Client, NodeEntry};
 use quorate_api::{Wire, pb, read_notice};
 use quorate_client_core::watch::{Outage, Outages, Sign};
 use quorate_crypto::PublicKey;
@@ -149,14 +149,20 @@ impl InboxStream {
     /// The roster in random order, or the cluster file's nodes if no map comes.
     async fn candidates(&self) -> Vec<(NodeId, String)> {
         let listed = self.client.dialer.listed();
-        let mut nodes = match self.client.with_deadline(SILENCE / 2).network().await {
-            // The file may reach a node by a tunnel.
-            Ok(map) => Vec::from_iter(map.nodes.into_iter().map(|node| {
-                let known = listed.iter().find(|it| it.id == node.id);
-                (node.id, known.map_or(node.client_address, |it| it.address.clone()))
-            })),
-            Err(_) => listed.iter().map(|it| (it.id, it.address.clone())).collect(),
-        };
+        let map = self.client.with_deadline(SILENCE / 2).network().await;
+        let (roster, mut nodes) = (map.map_or(Vec::new(), |it| it.nodes), Vec::new());
+        let common = NodeEntry::common(listed)
+            .filter(|it| roster.iter().all(|node| node.client_address != it.address));
+        for node in roster {
+            // The file may reach a node by a tunnel, or all by a balancer.
+            let known = listed.iter().find(|it| it.id == node.id);
+            let known = known.or(common.filter(|_| listed.len() > 1));
+            nodes.push((node.id, known.map_or(node.client_address, |it| it.address.clone())));
+        }
+        let is_lost = |it: &NodeEntry| nodes.iter().all(|(_, address)| *address != it.address);
+        if nodes.is_empty() || common.is_some_and(is_lost) {
+            nodes.extend(listed.iter().map(|it| (it.id, it.address.clone())));
+        }
         nodes.shuffle(&mut rand::rng());
         // The chosen node is first, unless it has just been tried.
         let is_fresh = self.has_asked_map || listed.iter().all(|it| Some(it.id) != self.client.via);

@@ -1,6 +1,6 @@
 # Z60: a bulk feed stalls behind nginx, and clients leave their balancer
 
-> Open. An attestation of 200 long names is too long a request for nginx. A client drops its balancer's address together with the nodes that had it.
+> An attestation of 200 long names was too long a request for nginx. A client dropped its balancer's address together with the nodes that had it.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
 
@@ -11,6 +11,13 @@
 
 For the second, Python's `Nodes.follow`, the Rust inbox's `candidates` and, by reading, TypeScript's `nodes.ts` keep a filed address only under its node's number.
 
-**Cures.** None has been tried. The request must stay under 8 KB, and after a failed batch the feed should take a new permit and read the committees without it. New nodes should get the balancer's address, as `keep_gateways` does for the file.
+**Fix.** 1. A payer attests the page's first committees whose names fit 7,000 bytes of a URL, which is 106 of the longest. If that request fails and has used up half of the permit, the next tries read the committees without it. The page to approve on asks for 120 names at once, where it asked for 200.
+To send several attestations for a page was rejected, since on a slow link they would not fit one permit.
 
-**Test.** Both tests in [`test_open_bugs.py`](../../../clients/python/tests/test_open_bugs.py). They are expected to fail. The signer's and TypeScript's cases have no test.
+2. An address that all of a file's nodes share, and that no node lists as its own, is a balancer's. All three clients give it to new nodes too. The address of a file's only node may as well be a tunnel to that node alone, so it is kept beside the new nodes' own.
+
+**Cost.** A page with over 106 committees of long names may be handed over in more parts. Python and TypeScript no longer reach new nodes directly if their balancer is down, which they never did for the file's nodes.
+
+**What is left.** A file that spreads its nodes over several balancers still loses them with those nodes.
+
+**Tests.** Both tests in [`test_balanced.py`](../../../clients/python/tests/test_balanced.py) were expected failures. `the_files_only_address_outlasts_its_nodes_unless_it_was_their_own` is in [Rust](../../../crates/client/src/dispatch/tests.rs) and in [TypeScript](../../../clients/typescript/test/nodes.test.js).

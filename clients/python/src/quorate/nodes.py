@@ -39,6 +39,9 @@ class Nodes:
         self.headers = cluster.headers() | HEADERS
         self._changing = threading.Lock()
         self._by_id = {node.id: self._connect(node.address) for node in cluster.nodes}
+        # The file's only address may be a balancer's, until a node lists it as its own.
+        addresses = {node.address for node in cluster.nodes}
+        self._balancer = addresses.pop() if len(addresses) == 1 else None
         self._listed_at: dict[int, str] = {}
         self._roster_version = -1
         if via is not None and via not in self._by_id:
@@ -65,10 +68,16 @@ class Nodes:
         """Takes up the nodes that joined or moved, and drops those that were removed.
 
         The file's address for a node stands until that node moves, since it may be a gateway's.
+        One that all its nodes share is a balancer's, and serves for new nodes too. That of its
+        only node may be, so it is kept beside theirs.
         """
         listed = {node.id: node.client_address for node in network.nodes}
         with self._changing:
             if network.roster_version <= self._roster_version or not listed:
+                return
+            if self._balancer in listed.values():
+                self._balancer = None
+            if self._balancer and len(self._cluster.nodes) > 1:
                 return
             # The file may name nodes that are newer than this view.
             by_id = {
@@ -79,6 +88,8 @@ class Nodes:
             for id, address in listed.items():
                 if id not in by_id or self._listed_at.get(id, address) != address:
                     by_id[id] = self._connect(address)
+            if self._balancer and all(it.address != self._balancer for it in by_id.values()):
+                by_id[-1] = next(it for it in self._by_id.values() if it.address == self._balancer)
             self._by_id, self._listed_at = by_id, listed
             self._roster_version = network.roster_version
             if self.current not in by_id.values():

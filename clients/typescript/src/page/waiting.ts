@@ -20,7 +20,8 @@ const MOST_SHOWN = 200;
 const MS_PER_PIN = 10;
 /** Reports of theft take one read for each pin. */
 const REPORTS_MS_PER_PIN = 300;
-const MOST_ATTESTED = 200;
+/** Their names are in the URL, and a default nginx takes a first line of 8 KB. */
+const MOST_ATTESTED = 120;
 
 type Item = Decision | Rotation | Vetoable;
 

@@ -20,6 +20,9 @@ use quorate_protocol::{Clearance, Epoch, Failure, Id, Millis, Name, Refusal, Sha
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+/// Over HTTP an attestation's names are in its URL, and a default nginx takes a first line of 8 KB.
+const MOST_BYTES_OF_NAMES: usize = 7000;
+
 /// How much a [`Payer`] hands over.
 #[derive(Debug, Clone, Copy)]
 pub struct PayerOptions {
@@ -180,11 +183,14 @@ impl Payer {
             rest.left.iter().enumerate().filter(|(_, it)| it.is_approval && it.certificate.is_ok());
         let approvals = approvals.take(self.options.approvals_per_page.max(1).saturating_add(1));
         let approvals = Vec::from_iter(approvals.map(|(at, it)| (at, it.committee.clone())));
-        let mut permit = permits.next(service).await?;
+        let (mut permit, mut may_batch) = (permits.next(service).await?, true);
         loop {
             let (mut count, mut waits) = (length, BTreeMap::new());
             let all = approvals.iter().take(self.options.approvals_per_page.max(1));
-            let together = self.attest_together(reader, shard, all.map(|it| &it.1)).await;
+            let all = all.filter(|_| may_batch).map(|it| &it.1);
+            let together = self.attest_together(reader, shard, all).await;
+            // One that fails slowly would use up every permit.
+            may_batch &= !together.is_empty() || permit.has_room(service.now());
             for (nth, &(at, ref committee)) in approvals.iter().enumerate() {
                 let name = committee.name();
                 let needs_read = !waits.contains_key(&name)
@@ -384,9 +390,19 @@ impl Payer {
         shard: ShardId,
         committees: impl Iterator<Item = &Committee>,
     ) -> BTreeMap<Name, (Arc<Epoch>, Live)> {
-        let mut known = BTreeMap::from_iter(committees.map(|it| (it.name(), it.head())));
-        known.retain(|name, _| !self.owes(shard, name) && !self.silent.contains(name));
-        let names = Vec::from_iter(known.keys().copied().take(MAX_ATTESTED));
+        let (mut known, mut bytes) = (BTreeMap::new(), 0);
+        for committee in committees {
+            let name = committee.name();
+            if known.contains_key(&name) || self.owes(shard, &name) || self.silent.contains(&name) {
+                continue;
+            }
+            bytes += name.as_str().replace('@', "%40").len() + "%2C".len();
+            if known.len() == MAX_ATTESTED || bytes > MOST_BYTES_OF_NAMES {
+                break;
+            }
+            known.insert(name, committee.head());
+        }
+        let names = Vec::from_iter(known.keys().copied());
         let attested = if names.len() > 1 { reader.attest(&names).await.ok() } else { None };
         let read = |(name, head)| Some((name, (head, attested.as_ref()?.of(name)?)));
         known.into_iter().filter_map(read).collect()

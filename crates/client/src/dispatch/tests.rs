@@ -52,6 +52,26 @@ fn a_tunnel_is_tried_again_after_the_rosters_address_has_failed() {
     }
 }
 
+#[test]
+fn the_files_only_address_outlasts_its_nodes_unless_it_was_their_own() {
+    for (address, entries, expected) in [
+        ("balancer:1", 2, ["balancer:1", "new:1"]),
+        ("balancer:1", 1, ["new:1", "balancer:1"]),
+        ("walled:1", 1, ["new:1", "new:1"]),
+    ] {
+        let mut file = file(address);
+        file.nodes.resize(entries, NodeEntry { id: 1, ..file.nodes[0].clone() });
+        let (mut routes, mut view) = (Routes::new(&file, None, 1), view(&file));
+        routes.adopt(&view);
+        (view.nodes[0].id, view.nodes[0].client_address, view.next_node) = (2, "new:1".into(), 3);
+        for expected in expected {
+            routes.adopt(&view);
+            assert_eq!(routes.address(2), expected);
+            routes.turn_address(2);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_page_that_is_arriving_is_waited_for_until_it_stops() {
     const PATIENCE: u32 = 10;

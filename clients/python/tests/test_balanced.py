@@ -1,4 +1,4 @@
-"""Bugs that are still open. Each test is expected to fail, and only by raising `OpenBug`."""
+"""Clients that reach the fleet only through a balancer."""
 
 import secrets
 
@@ -14,21 +14,12 @@ from quorate.nodes import Nodes
 LONGEST_LINE = 8192
 
 
-class OpenBug(AssertionError):
-    pass
-
-
-def open_bug(id):
-    return pytest.mark.xfail(strict=True, raises=OpenBug, reason=f"open bug {id}")
-
-
 @pytest.fixture
 def cluster(fleet):  # noqa: F811
     """It has one shard."""
     return fleet.cluster
 
 
-@open_bug("Z60")
 def test_a_bulk_feed_sends_no_request_that_a_default_nginx_refuses(client, proxy, alice):
     prefix, paths = "v" + secrets.token_hex(28), []
     config = Config.of([Member.voter("alice", alice.public_key)], threshold=1)
@@ -43,22 +34,20 @@ def test_a_bulk_feed_sends_no_request_that_a_default_nginx_refuses(client, proxy
             paid.update(it.id for it in page.certificates)
             if len(paid) == len(vaults):
                 break
-    if (longest := max(map(len, paths))) > LONGEST_LINE:
-        raise OpenBug(f"a request's path has {longest} bytes")
+    assert max(map(len, paths)) < LONGEST_LINE
 
 
-@open_bug("Z60")
-def test_a_client_keeps_its_balancer_when_every_node_is_replaced(client, cluster):
+@pytest.mark.parametrize("entries", [1, 2])
+def test_a_client_keeps_its_balancer_when_every_node_is_replaced(client, cluster, entries):
     file, network, balancer = Cluster.load(cluster), client.network, "127.0.0.1:9"
-    file.nodes = tuple(replace(node, address=balancer) for node in file.nodes)
+    file.nodes = tuple(replace(file.nodes[0], id=id, address=balancer) for id in range(entries))
     nodes, [old] = Nodes(file, None), network.nodes
     nodes.follow(network)
     assert nodes.current.address == balancer
     version = network.roster_version + 2
-    nodes.follow(replace(network, nodes=(replace(old, id=1),), next_node=2, roster_version=version))
+    nodes.follow(replace(network, nodes=(replace(old, id=2),), next_node=3, roster_version=version))
     tried = []
     for _ in range(len(nodes)):
         tried.append(nodes.current.address)
         nodes.leave(nodes.current)
-    if balancer not in tried:
-        raise OpenBug(f"it tries only {tried}")
+    assert set(tried) == ({balancer} if entries > 1 else {balancer, old.client_address})
