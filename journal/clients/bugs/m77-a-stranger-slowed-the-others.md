@@ -25,6 +25,17 @@ The fixer saw by reading that [M81](m81-what-reading-had-found-in-the-clients.md
 
 **Cost.** An item that was left out comes again only on a new stream.
 
-**Left, by reading.** A batch of an inbox waits while the chain of one of its pinned committees cannot be read, or is being verified.
-
 **Tests.** The two after the one above.
+
+## A chain that is late (K94)
+
+By reading, a batch of an inbox waited while the chain of one of its committees could not be read. A test then showed it.
+
+**Fix.** In TypeScript, a batch that has taken a second is split by committee. Each of those then has a line of its own, which its later notices join until it is empty. Eight lines begin at once, and one that takes a second makes room for the next. `caughtUp` comes only after all that waited at that point.
+To have the core put such notices off was rejected, since each new try would hold up a batch for a whole timeout.
+
+**Cost.** A split repeats the reads that were under way, and what comes late waits for the stream's next beat, up to a second.
+
+**What is left, by reading.** Python's inbox still waits, and then raises the failure. TypeScript's waits once 10,000 notices wait, or while a thawed decision cannot be read.
+
+**Test.** "a chain that cannot be read keeps no other's items out of an inbox", in [`faults.test.js`](../../../clients/typescript/test/faults.test.js), failed before.

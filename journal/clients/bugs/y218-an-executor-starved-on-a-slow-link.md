@@ -39,4 +39,4 @@
 
 **Cost.** A check is wasted if the attestation shows a new freeze. Under a small quota nothing changes: the check is one more request, and only a signature over both the committee and the bookmark could save it.
 
-**Test.** `a_check_does_not_wait_for_the_attestation` drops all attestations, and waits for a check.
+**Test.** `a_check_does_not_wait_for_the_attestation` drops all attestations, and waits for a check. At a round trip of 0.6 s, in one run each of a debug build, the executor paid 42 in 40 s before this fix and 62 after. It logged a slow shard ten times before, and never after.

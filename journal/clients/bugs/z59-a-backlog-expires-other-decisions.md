@@ -18,6 +18,6 @@
 
 **Cost.** A committee with much work now gets the same share of a full key as one with little. The start of a round sorts the committees that wait.
 
-**Tests.** `a_late_decision_waits_for_no_backlog_of_another_committee` in [`policies.rs`](../../../crates/quorate/tests/users/programs/policies.rs) was the expected failure. In [`turns.rs`](../../../crates/daemons/src/signer/turns.rs), one test bounds the wait behind floods with long and with short lives. Another demands the key's whole rate from an overload that is spread over 1 to 400 committees.
+**Tests.** `a_late_decision_waits_for_no_backlog_of_another_committee` in [`policies.rs`](../../../crates/quorate/tests/users/programs/policies.rs) was the expected failure. In [`turns.rs`](../../../crates/daemons/src/signer/turns.rs), one test bounds the wait behind floods with long and with short lives. Another demands the key's whole rate from an overload that is spread over 1 to 400 committees. In the tester's case on real processes, all four decisions were approved in 6.2 to 6.5 s.
 
 The same report had `signer --once` time out behind its own downloads. That is [V23](v23-a-single-run-fetched-everything-at-once.md), and its rest is [Y113](y113-a-single-run-floods-its-link-after-small-decisions.md).
