@@ -13,7 +13,7 @@ use quorate_gate_api::{Account, Bid, Payment, Request, TransactionHash, Verdict}
 use quorate_policy::Address;
 use quorate_protocol::{Config, Reference};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -34,6 +34,8 @@ pub(crate) struct Lane {
     pub chain: u64,
     /// Whether the last request for its shard's feed was answered.
     pub hears_endings: AtomicBool,
+    /// How often one of the other tasks has succeeded after a failure.
+    recoveries: AtomicU64,
     /// Wakes the task that shows decisions.
     pub decisions: Notify,
     /// Wakes the task that sends payments.
@@ -45,9 +47,19 @@ pub(crate) struct Lane {
 
 impl Lane {
     pub fn new(relay: Arc<Relay>, account: Account, chain: u64) -> Self {
-        let ((hears_endings, decisions, payments, epochs), courier) =
+        let ((hears_endings, recoveries, decisions, payments, epochs), courier) =
             (Default::default(), Courier::new(relay.clone(), account.vault));
-        Self { relay, account, chain, hears_endings, decisions, payments, epochs, courier }
+        Self {
+            relay,
+            account,
+            chain,
+            hears_endings,
+            recoveries,
+            decisions,
+            payments,
+            epochs,
+            courier,
+        }
     }
 
     /// The gate outlasts a rollback of the fleet only with what it had learned before, so it learns while idle too.
@@ -56,7 +68,8 @@ impl Lane {
         let (vault, mut search, mut trouble) = (self.account.vault, Search::default(), None);
         let mut lack = None;
         loop {
-            let has_heard = self.hears_endings.load(Relaxed);
+            let basis = || self.hears_endings.load(Relaxed).then(|| self.recoveries.load(Relaxed));
+            let began_on = basis();
             let taught = self.courier.catch_up().await;
             let searched = async {
                 let live = self.relay.client.committee(vault).await?;
@@ -71,9 +84,16 @@ impl Lane {
                 done.as_ref().err(),
                 &format!("the gate has caught up with {vault}"),
             );
-            self.post_lessons(done.is_ok() && has_heard && self.hears_endings.load(Relaxed));
+            self.post_lessons(done.is_ok() && began_on.is_some() && began_on == basis());
             _ = timeout(if done.is_ok() { IDLE } else { 4 * BUSY }, self.epochs.notified()).await;
         }
+    }
+
+    /// After a failure the gate may have restarted, even on a new record. So no round that began before counts.
+    fn teach_again(&self) {
+        self.recoveries.fetch_add(1, Relaxed);
+        self.post_lessons(false);
+        self.epochs.notify_one();
     }
 
     /// Says so while the gate can vote on no new transfer. A committee without a policy asks for none.
@@ -98,10 +118,8 @@ impl Lane {
             (self.account.vault, Decider::new(self.clone()), None);
         loop {
             let pace = decider.round().await.context(vault);
-            // The gate may have restarted, and must then be given the chain again.
             if pace.is_ok() && trouble.is_some() {
-                self.post_lessons(false);
-                self.epochs.notify_one();
+                self.teach_again();
             }
             let cure = format!("{vault} is served again");
             self.relay.tell_change(&mut trouble, pace.as_ref().err(), &cure);
@@ -121,6 +139,9 @@ impl Lane {
         loop {
             sender.await_turn(&relay.ethereum, self.payments.notified()).await;
             let sent = sender.round(&relay.ethereum, &*self).await.context(vault);
+            if sent.is_ok() && trouble.is_some() {
+                self.teach_again();
+            }
             let cure = format!("the payments of {vault} are sent again");
             relay.tell_change(&mut trouble, sent.as_ref().err(), &cure);
             self.post_payments(&sender, sent.is_err());

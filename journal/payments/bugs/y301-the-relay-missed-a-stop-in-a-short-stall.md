@@ -19,3 +19,5 @@
 **Cost,** calculated. One waiting request for each shard that has a vault, renewed every 20 s or with each page of outcomes. If a shard's vaults share no start of their names, the relay is sent the outcomes of all committees there that its credential may read, without proofs. A stop reaches the gate about six round trips after it is reported, also across regions, and `/healthz` passes meanwhile.
 
 **Tests.** `a_stop_that_the_inbox_does_not_tell_of_reaches_the_gate_before_the_next_search` and `a_relay_is_healthy_only_once_a_new_record_has_the_stops`.
+
+The second failed in 7 runs of 20 at first. Only the task that sends payments had noticed the gate's absence, and its recovery made `/healthz` pass before the next pulse saw the new record. Every task's recovery now asks for a new search. A record that is replaced with no call failing can still leave `/healthz` passing for one pulse of 2 s.
