@@ -9,7 +9,7 @@ use rustls::server::ParsedCertificate;
 use std::net::IpAddr;
 use std::path::Path;
 use std::time::SystemTime;
-use x509_parser::extensions::GeneralName;
+use x509_parser::extensions::{GeneralName, ParsedExtension};
 
 /// In seconds since 1970.
 #[derive(Clone, Copy, PartialEq)]
@@ -105,8 +105,29 @@ pub fn check_use(pem: &str) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a successor that the authorities in `ca.pem` do not vouch for, if they do for the running one.
-/// That file lies beside the certificate, and is the machine's copy of what its clients trust.
+/// The authorities above a chain's first certificate, each by its name and, if that is given, its key.
+fn issuers(pem: &str) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+    let mut issuers = Vec::<(Vec<u8>, _)>::new();
+    for der in CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok) {
+        let Ok((_, it)) = x509_parser::parse_x509_certificate(&der) else { break };
+        if issuers.last().is_some_and(|(name, _)| name != it.subject().as_raw()) {
+            continue;
+        }
+        let named = it.extensions().iter().find_map(|it| match it.parsed_extension() {
+            ParsedExtension::AuthorityKeyIdentifier(id) => {
+                id.key_identifier.as_ref().map(|it| it.0)
+            }
+            _ => None,
+        });
+        let key = if it.issuer() == it.subject() { Some(it.public_key().raw) } else { named };
+        issuers.push((it.issuer().as_raw().to_vec(), key.map(<[u8]>::to_vec)));
+    }
+    issuers
+}
+
+/// Refuses a successor that the authorities in `ca.pem` do not vouch for. That file lies beside the certificate, and is
+/// the machine's copy of what its clients trust. If it vouches for neither certificate, the two must have an authority
+/// in common. A root will do, since public authorities change their intermediates.
 pub fn check_authority(running: &str, new: &str, certificate: &Path) -> Result<()> {
     let (path, mut roots) = (certificate.with_file_name("ca.pem"), RootCertStore::empty());
     let listed = CertificateDer::pem_file_iter(&path).into_iter().flatten();
@@ -126,8 +147,10 @@ pub fn check_authority(running: &str, new: &str, certificate: &Path) -> Result<(
         )
         .is_ok()
     };
+    let (before, after) = (issuers(running), issuers(new));
+    let is_akin = before.is_empty() || before.iter().any(|it| after.contains(it));
     ensure!(
-        !is_vouched_for(running) || is_vouched_for(new),
+        is_vouched_for(new) || is_akin && !is_vouched_for(running),
         "the TLS certificate is from no authority in {}; add its authority there once the clients trust it",
         path.display()
     );
@@ -136,7 +159,8 @@ pub fn check_authority(running: &str, new: &str, certificate: &Path) -> Result<(
 
 #[cfg(test)]
 mod tests {
-    use super::Hosts;
+    use super::{Hosts, check_authority};
+    use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 
     #[test]
     fn a_successor_keeps_the_name_that_clients_use() {
@@ -156,6 +180,37 @@ mod tests {
         ] {
             let checked = hosts(old).check_successor(&hosts(new), address);
             assert_eq!(checked.is_ok(), is_taken, "{address}: {old} to {new}");
+        }
+    }
+
+    /// Returns its chain, less the root, and what it signs with.
+    fn issued(name: &str, by: Option<&Signer>) -> Signer {
+        let (mut terms, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        terms.distinguished_name.push(DnType::CommonName, name);
+        terms.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        terms.use_authority_key_identifier_extension = true;
+        let chain = by.map(|(above, it)| terms.signed_by(&key, it).unwrap().pem() + above);
+        (chain.unwrap_or_default(), Issuer::new(terms, key))
+    }
+
+    type Signer = (String, Issuer<'static, KeyPair>);
+
+    #[test]
+    fn with_no_list_of_authorities_a_successor_must_have_one_in_common() {
+        let (root, namesake) = (issued("root", None), issued("root", None));
+        let [old, new] = ["R10", "R11"].map(|it| issued(it, Some(&root)));
+        let leaf = |by| issued("node", Some(by)).0;
+        let own = || rcgen::generate_simple_self_signed(["a.test".into()]).unwrap().cert.pem();
+        let dir = tempfile::tempdir().unwrap();
+        for (case, running, next, is_taken) in [
+            ("a renewal", leaf(&root), leaf(&root), true),
+            ("another intermediate", leaf(&old), leaf(&new), true),
+            ("another root of that name", leaf(&root), leaf(&namesake), false),
+            ("a stray intermediate", leaf(&old), leaf(&namesake) + &old.0, false),
+            ("another self-signed one", own(), own(), false),
+        ] {
+            let checked = check_authority(&running, &next, &dir.path().join("server.pem"));
+            assert_eq!(checked.is_ok(), is_taken, "{case}");
         }
     }
 }

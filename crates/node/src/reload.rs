@@ -86,8 +86,8 @@ impl Reloader {
         let pem = pem_of(&security);
         if let Some(tls) = config.tls.as_ref().filter(|_| pem != *served) {
             Hosts::of(&served).check_successor(&Hosts::of(&pem), &self.listed_address)?;
-            check_authority(&served, &pem, &tls.certificate)?;
             check_use(&pem)?;
+            check_authority(&served, &pem, &tls.certificate)?;
         }
         self.credentials.replace(&security)?;
         *served = pem;

@@ -135,7 +135,6 @@ fn a_certificate_from_another_authority_is_taken_only_once_the_machine_lists_tha
 }
 
 #[test]
-#[should_panic(expected = "open bug M40: ")]
 fn nor_is_it_taken_by_a_machine_that_lists_no_authority() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 1\nshards = 1", 1)).unwrap();
@@ -150,7 +149,7 @@ fn nor_is_it_taken_by_a_machine_that_lists_no_authority() {
     run("sh", &["-c", &format!("kill -HUP {}", network.cluster.pid(0).unwrap())], &machine);
     let says = |words| network.log(0).contains(words);
     until("it has read them", || says("reloaded the tokens") || says("cannot reload"));
-    assert!(says("cannot reload"), "open bug M40: it took a certificate that its clients refuse");
+    assert!(says("cannot reload"), "it took a certificate that its clients refuse");
 }
 
 #[test]
