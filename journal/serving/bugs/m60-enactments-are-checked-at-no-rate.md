@@ -8,9 +8,23 @@ So one credential can keep every front and its helper busy. Nobody has shown tha
 **Fix.** Light enactments wait in a line of their own, at the rate of foundings. A thief who shares the token can delay a removal by a turn of each of his connections, so that line does not slow down on a crowded machine.
 Large enactments, large proposals and proofs waited too, but [that was undone](m99-padded-enactments-kept-out-a-removal.md).
 
-**Tests.** `slow::so_does_a_flood_of_enactments` counts the checks while time stands still, and now passes unchanged. `slow::so_does_a_flood_of_large_ones` is expected to fail.
+**Tests.** `slow::so_does_a_flood_of_enactments` counts the checks while time stands still, and now passes unchanged. `slow::so_does_a_flood_of_large_ones` does the same for [large ones](#large-requests).
 
 **Cost.** Among several credentials, one front takes about 1,000 enactments of 18 members a second from each. The measurements that found the bug were not repeated.
+
+## Large requests
+
+Large enactments, large proposals and proofs now wait in a line of their own, at the same rate. The first try failed for two reasons, and neither holds now:
+
+- Small removals shared the line with padded enactments. They keep their own.
+- A newcomer came after all the equal requests of a flood. This line has the scattered times of [M119](m119-true-padding-kept-out-a-veto.md), so a large removal waits for about its own price from each connection.
+
+That gives a thief no longer a delay than he had. The line after the check prices a slow signature at 6 ms, and this one at 0.32 ms. A proof is priced by its signatures and members, since its bound of effort would have slowed honest restores about tenfold.
+
+**Tests.** `slow::so_does_a_flood_of_large_ones` was expected to fail, and passes unchanged. `slow::a_large_removal_overtakes_most_of_its_thiefs_padded_enactments` is new.
+The two tests of M119 checked 60 large enactments while no time passed, which is this bug. They now let that time pass, and the veto's place is counted from those that had left when it came.
+
+**Cost.** By calculation, among several credentials one front checks about 3,000 slow signatures a second of each one's large requests, or 12,000 by Ed25519 keys. It does not depend on the fleet's size or its regions. The measurements that found the bug were not repeated.
 
 ## Checks that stopped a loop
 

@@ -7,7 +7,7 @@
 **Cause.** All enactments shared one line, in which each of his was priced at a second. We had believed that a cheap newcomer overtakes dear requests.
 But the line's time leaps to that of the last to leave, so the newcomer came after all of his.
 
-**Fix.** That part of M60 is undone. Large enactments, large proposals and proofs are held to no rate, and a light enactment is priced at 10 ms at most.
+**Fix.** That part of M60 is undone. Large enactments, large proposals and proofs left that line, and a light enactment is priced at 10 ms at most. They later got [a line of their own](m60-enactments-are-checked-at-no-rate.md#large-requests).
 
 A truer time in the line would spare a small removal, but a large one would still wait for as much from each connection. It was not built, and the same cause came back as [M119](m119-true-padding-kept-out-a-veto.md).
 

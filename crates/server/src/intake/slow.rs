@@ -24,7 +24,8 @@ const MOST_HELD: usize = 2048;
 /// and send copies that must all be checked too.
 const MOST_FOUNDINGS: Duration = Duration::from_millis(500);
 
-/// A queue has one for foundings, one for light enactments, and one for single signatures.
+/// A queue has one for foundings, one for light enactments, one for single signatures, and one for all that is large.
+/// So a small removal waits for no padded request.
 #[derive(Default)]
 pub(super) struct Slow {
     line: Line<Lone>,
@@ -52,7 +53,7 @@ pub(super) fn slow_signer(request: &Request) -> Option<&PublicKey> {
     is_slow(key).then_some(key)
 }
 
-/// The effort of a proposal or a founding is a bound, several times what most take.
+/// The effort of a proposal, a proof or a founding is a bound, several times what most take.
 fn price(request: &Request, effort: usize) -> Duration {
     let of_one = |by: &Endorsement| if is_slow(&by.key) { SLOW_EFFORT } else { SLOW_EFFORT / 4 };
     let of_all = |signers: &[Endorsement]| signers.iter().map(of_one).sum::<usize>();
@@ -62,6 +63,9 @@ fn price(request: &Request, effort: usize) -> Duration {
             effort.min(SLOW_EFFORT + 2 * it.proposal.body.next.size() + of_all(&it.approvals))
         }
         Request::Found(link) => of_all(link.signers()),
+        Request::Prove(chain) => {
+            chain.links.iter().map(|it| of_all(it.signers()) + 2 * it.epoch().size()).sum()
+        }
         _ => effort,
     };
     PRICE * effort as u32
@@ -100,6 +104,12 @@ impl Slow {
         let signer = slow_signer(&it.request).filter(|_| it.request.is_governance()).copied();
         let cost = price(&it.request, it.effort).as_micros() as u64;
         self.line.push(Connection::current(), signer, cost, it);
+    }
+
+    /// For requests of very different prices. A newcomer then waits for about its own price from each connection.
+    pub fn hold_scattered(&mut self, it: Lone) {
+        let cost = price(&it.request, it.effort).as_micros() as u64;
+        self.line.push_scattered(Connection::current(), None, cost, it);
     }
 
     /// A request whose connection has closed costs nothing, since it will not be checked.

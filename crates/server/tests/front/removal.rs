@@ -3,6 +3,7 @@
 use crate::credentials::{gauge, stop_time, token, two_tenants};
 use crate::fixtures::*;
 use crate::mock::*;
+use crate::slow::forged_founding;
 use bytes::Bytes;
 use quorate_crypto::{Algorithm, Hash, SecretKey};
 use quorate_protocol::*;
@@ -99,13 +100,13 @@ fn enactment(approvals: usize) -> Approved {
     Approved::by(proposal(&genesis()), &keys)
 }
 
-/// How many of Carol's enactments pass before Alice's `request`, which comes once the line has begun to serve them.
-async fn place_among_enactments(padding: usize, request: Request) -> usize {
+/// How many of Carol's enactments pass before Alice's `request`, which comes once the line has begun to serve them,
+/// and how many had passed when it came.
+async fn place_among_enactments(padding: usize, request: Request) -> (usize, usize) {
     let node = two_tenants(ServerLimits::default()).await;
-    let padded = enactment(padding);
-    let mut forged = padded.clone();
-    forged.approvals[padding - 1].signature = padded.approvals[0].signature.clone();
-    let both = [padded, forged].map(|it| encoded(&Request::Enact(it.into())));
+    // The second is checked after the first, and is refused at once.
+    let both = [Request::Enact(enactment(padding).into()), forged_founding(Algorithm::Ed25519, 1)];
+    let both = both.map(|it| encoded(&it));
     let mut alice = node.exchange_as(&token("greedy")).await.unwrap();
     let mut carol = Vec::new();
     for _ in 0..CONNECTIONS {
@@ -113,6 +114,8 @@ async fn place_among_enactments(padding: usize, request: Request) -> usize {
     }
     let ticking = stop_time();
     for stream in &mut carol {
+        // That pays for the last one's check, so that none is held before it is checked.
+        tokio::time::advance(Duration::from_micros(330 * (padding as u64 + 1))).await;
         stream.send(0, both.clone());
         while !stream.codes(1).await.contains_key(&1) {}
     }
@@ -120,22 +123,24 @@ async fn place_among_enactments(padding: usize, request: Request) -> usize {
         tokio::time::advance(Duration::from_millis(1)).await;
     }
     flood(&mut alice, [encoded(&request)].into_iter()).await;
+    let passed = node.mock.seen().len();
     ticking.abort();
     tokio::time::resume();
     while !alice.codes(1).await.contains_key(&0) {}
-    node.mock.seen().iter().position(|it| *it == request).unwrap()
+    (node.mock.seen().iter().position(|it| *it == request).unwrap(), passed)
 }
 
 #[tokio::test]
 async fn a_veto_overtakes_a_round_of_dear_enactments_from_many_connections() {
-    let place = place_among_enactments(200, Request::Vote(vote_by(&key(2), Choice::Veto))).await;
-    assert!(place < CONNECTIONS / 3, "{place}");
+    let veto = Request::Vote(vote_by(&key(2), Choice::Veto));
+    let (place, passed) = place_among_enactments(200, veto).await;
+    assert!(passed < CONNECTIONS / 3 && place < passed + 8, "{place} after {passed}");
 }
 
 #[tokio::test]
 #[should_panic(expected = "open bug M119: ")]
 async fn a_removal_with_many_approvals_does_not_wait_for_each_of_its_thiefs_connections() {
-    let place = place_among_enactments(50, Request::Enact(enactment(110).into())).await;
+    let (place, _) = place_among_enactments(50, Request::Enact(enactment(110).into())).await;
     assert!(place < CONNECTIONS, "open bug M119: it came after all {place}");
 }
 

@@ -21,7 +21,7 @@ fn removal_by(key: &SecretKey) -> Request {
 }
 
 /// It is refused as soon as it is checked, so its answers count the checks.
-fn forged_founding(algorithm: Algorithm, members: usize) -> Request {
+pub fn forged_founding(algorithm: Algorithm, members: usize) -> Request {
     let keys = Vec::from_iter((0..members).map(|_| SecretKey::generate(algorithm)));
     let member = |(seat, key): (_, &SecretKey)| {
         Member::voter(format!("m{seat}").parse().unwrap(), key.public_key())
@@ -179,7 +179,6 @@ fn forged_enactment(approvals: usize) -> Request {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug M60: ")]
 async fn so_does_a_flood_of_large_ones() {
     let node = two_tenants(ServerLimits::default()).await;
     let mut greedy = node.exchange_as(&token("greedy")).await.unwrap();
@@ -191,7 +190,7 @@ async fn so_does_a_flood_of_large_ones() {
     while !codes.contains_key(&30) {
         codes.extend(greedy.codes(1).await);
     }
-    assert!(codes.len() < 10, "open bug M60: {} were checked while no time passed", codes.len());
+    assert!(codes.len() < 10, "{} were checked while no time passed", codes.len());
 }
 
 #[tokio::test]
@@ -207,4 +206,35 @@ async fn a_removal_waits_for_none_of_its_thiefs_padded_enactments() {
     member.send(0, [&removal, &removal_by(&key(1))].map(encoded));
     while !member.codes(1).await.contains_key(&1) {}
     assert!(node.mock.seen().contains(&removal));
+}
+
+#[tokio::test]
+async fn a_large_removal_overtakes_most_of_its_thiefs_padded_enactments() {
+    const THIEVES: usize = 20;
+    let node = two_tenants(ServerLimits::default()).await;
+    let mut member = node.exchange_as(&token("greedy")).await.unwrap();
+    let mut thieves = Vec::new();
+    for _ in 0..THIEVES {
+        thieves.push(node.exchange_as(&token("greedy")).await.unwrap());
+    }
+    let keys = Vec::from_iter((0..16).map(|_| SecretKey::generate(Algorithm::P256)));
+    let removal = Request::Enact(Approved::by(proposal(&genesis()), &keys).into());
+    let (padded, _ticking) = (encoded(&forged_enactment(1000)), stop_time());
+    for thief in &mut thieves {
+        thief.send(0, [padded.clone()]);
+        answered(thief).await;
+    }
+    // Each takes 0.32 s. The line's time must have moved on before the removal comes.
+    let pass = async |turns| {
+        for _ in 0..turns * 330 {
+            tokio::time::advance(Duration::from_millis(1)).await;
+        }
+    };
+    pass(1).await;
+    member.send(0, [encoded(&removal)]);
+    answered(&mut member).await;
+    pass(THIEVES / 2).await;
+    while !node.mock.seen().contains(&removal) {
+        tokio::task::yield_now().await;
+    }
 }
