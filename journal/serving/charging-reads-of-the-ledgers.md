@@ -20,4 +20,6 @@ A credential has three lines, for live epochs, for foundings and for pages. With
 
 Requests for the same committee in one round of the fleet are read once, and share the decoded epoch. Otherwise the 1,000 signers of one committee would have needed over 4 s to read it while its shard is down.
 
+That was not enough for many payers, whose requests come in different rounds. [Y161](bugs/y161-paced-reads-fail-while-a-shard-is-down.md) added a fourth line, and a memory of answers by the ledger's head.
+
 **What is left.** One read cannot be interrupted. The dearest is a page of a chain of the largest links: eight links, and the records that its skip list passes, which are read whole for their headers.

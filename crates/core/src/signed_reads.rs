@@ -6,6 +6,7 @@
 
 use crate::fleet::readiness;
 use crate::host::{Host, Origin, Pending};
+use quorate_crypto::PublicKey;
 use quorate_planted::planted;
 use quorate_protocol::attestation::{
     Attestation, AttestedCommittee, AttestedDecision, AttestedDecisions,
@@ -14,9 +15,43 @@ use quorate_protocol::listing::ListedPage;
 use quorate_protocol::reply::{GapCause, Items, Outcome};
 use quorate_protocol::stream::{Outcomes, PageContext};
 use quorate_protocol::{
-    Answer, Failure, Millis, NodeId, Reply, Request, Response, Unknown, Verified,
+    Answer, Failure, Millis, Name, NodeId, Reply, Request, Response, Unknown, Verified,
 };
 use quorate_shard::Ticket;
+use std::collections::BTreeMap;
+
+/// The voters' keys that unfinished attestations may keep, as a part of the memory for the shards' states.
+const VOTERS_PART: u64 = 8;
+/// Half of this holds the largest attestation.
+const LEAST_VOTERS_BYTES: u64 = 10 << 20;
+
+/// The bytes of voters' keys that each credential's unfinished attestations keep. A request does not tell how many
+/// have voted, and one that waits for a shard keeps none, so the server cannot charge for them.
+#[derive(Default)]
+pub(crate) struct Voters {
+    /// No count is zero.
+    by_reader: BTreeMap<Option<Name>, u64>,
+    all: u64,
+}
+
+impl Voters {
+    /// A credential may keep as much as it leaves free.
+    fn take(&mut self, reader: Option<Name>, bytes: u64, pool: u64) -> bool {
+        let own = self.by_reader.get(&reader).unwrap_or(&0) + bytes;
+        let fits = own + self.all + bytes <= pool || planted!("attested-voters-are-free");
+        if fits {
+            self.by_reader.insert(reader, own);
+            self.all += bytes;
+        }
+        fits
+    }
+
+    fn give_back(&mut self, reader: Option<Name>, bytes: u64) {
+        self.all -= bytes;
+        let own = self.by_reader.remove(&reader).unwrap_or(0) - bytes;
+        self.by_reader.extend((own > 0).then_some((reader, own)));
+    }
+}
 
 /// A client's request that waits for its reads.
 pub(crate) struct SignedRead {
@@ -29,9 +64,11 @@ pub(crate) struct SignedRead {
     unanswered: usize,
     /// The reads that begin once all the others have their answers. They have the last places.
     later: Vec<Verified>,
+    /// What its parts have taken of the [`Voters`]. `None` once one has found no room, and then it keeps no decision.
+    voters_bytes: Option<u64>,
 }
 
-/// What is kept of one read's answer while the others are awaited. The server has charged for no more than this,
+/// What is kept of one read's answer while the others are awaited. No more than this is charged,
 /// and an epoch can be a thousand times as large.
 #[derive(Clone)]
 enum Part {
@@ -41,6 +78,16 @@ enum Part {
     Outcomes(Box<Outcomes>),
     Certified(Outcome),
     Failed(Failure),
+}
+
+impl Part {
+    /// The server's charge for a read covers a small committee's voters.
+    fn voters_bytes(&self) -> u64 {
+        const CHARGED_BYTES: usize = 1536;
+        let Self::Decision(it) = self else { return 0 };
+        let keys = it.approvals.capacity() + it.rejections.capacity();
+        (keys * size_of::<PublicKey>()).saturating_sub(CHARGED_BYTES) as u64
+    }
 }
 
 impl From<Answer> for Part {
@@ -63,6 +110,25 @@ impl From<Answer> for Part {
 
 fn of_the_wrong_kind() -> Failure {
     Unknown::Disconnected { reason: "the reply is of the wrong kind".into() }.into()
+}
+
+impl SignedRead {
+    /// If a part finds no room, all are dropped at once, so that the other attestations can finish.
+    fn keep(&mut self, nth: u32, mut part: Part, voters: &mut Voters, pool: u64) {
+        let Some(kept) = self.voters_bytes else { return };
+        if let Part::Decision(it) = &mut part {
+            it.approvals.shrink_to_fit();
+            it.rejections.shrink_to_fit();
+        }
+        let (reader, bytes) = (self.request.reader(), part.voters_bytes());
+        self.voters_bytes =
+            (bytes == 0 || voters.take(reader, bytes, pool)).then_some(kept + bytes);
+        self.parts[nth as usize] = Some(part);
+        if self.voters_bytes.is_none() {
+            voters.give_back(reader, kept);
+            self.parts.fill(None);
+        }
+    }
 }
 
 impl Host {
@@ -92,6 +158,7 @@ impl Host {
             served_by: self.id(),
             unanswered,
             later,
+            voters_bytes: Some(0),
         });
         self.parts(place, 0, reads)
     }
@@ -104,7 +171,8 @@ impl Host {
     /// Takes the answer to one read, and answers the client once it has them all.
     pub(crate) fn answer_part(&mut self, place: usize, nth: u32, response: Response) {
         let waiting = &mut self.io.signed_reads[place];
-        waiting.parts[nth as usize] = Some(response.answer.into());
+        let pool = (self.settings.tuning.state_bytes / VOTERS_PART).max(LEAST_VOTERS_BYTES);
+        waiting.keep(nth, response.answer.into(), &mut self.io.voters, pool);
         if nth == 0 {
             waiting.served_by = response.served_by;
         }
@@ -123,9 +191,12 @@ impl Host {
             let parts = self.parts(place, first, later);
             return self.io.returned.extend(parts.into_iter().map(Into::into));
         }
-        let SignedRead { ticket, request, parts, served_by, .. } =
+        let SignedRead { ticket, request, parts, served_by, voters_bytes, .. } =
             self.io.signed_reads.remove(place);
-        let answer = self.sign(&request, parts.into_iter().flatten().collect());
+        let answer = voters_bytes.ok_or(Unknown::Busy.into()).and_then(|bytes| {
+            self.io.voters.give_back(request.reader(), bytes);
+            self.sign(&request, parts.into_iter().flatten().collect())
+        });
         self.io.outbox.output.responses.push((ticket, Response { answer, served_by }));
     }
 

@@ -390,8 +390,17 @@ impl Account {
         self.within("foundings_per_day", quota.foundings_per_day, fits)
     }
 
+    /// Whether a request may use the reserve of a full node in order to stop a decision. A thief has the token too, so
+    /// each connection has only its [`Allowance`]. A used-up memory has been paid for from that already.
+    pub fn may_stop_with(&self, quota: &Quota, request: &Request) -> bool {
+        self.is_out_of_memory(quota)
+            || serves_a_removal(request)
+                && Connection::current().take_allowance(quota, false)
+                && !planted!("only-a-quota-gives-a-stop-room")
+    }
+
     /// While it is, only what serves a removal gets past its quota.
-    pub fn is_out_of_memory(&self, quota: &Quota) -> bool {
+    fn is_out_of_memory(&self, quota: &Quota) -> bool {
         quota.memory_mib.is_some_and(|mib| !fits_in(mib, self.bytes()))
     }
 

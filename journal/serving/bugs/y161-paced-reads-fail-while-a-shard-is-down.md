@@ -1,7 +1,5 @@
 # Y161: honest payers use up the pace of the ledgers' reads
 
-> Open, and a regression from 0.10.0. While a shard is down, a hundred payers of one credential make its other reads `busy`.
-
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0. It came with `db6d118e`, which charges each read of the ledgers for its records.
 
 **To reproduce it.** Start five nodes with ten shards of three replicas, and one credential with no quota. Give each node 4 GiB.
@@ -15,8 +13,18 @@
 
 **Cause.** The pace in `pages.rs` allows about 9,000 such committees a second, which is a ninth of what the node served before without harm. All of a credential's committees wait in one line, in the order of their arrival.
 
-**Cures.** None was tried. The tester proposed to keep the answer for a committee and a ledger's head across rounds, so that a repeat is free, or to take turns by the client's request.
+A hundred attestations of 200 committees also took all 20,000 places of their credential, so that the small read was `busy` at once.
 
-**Why it is kept.** The bug that the commit mended, [Z56](z56-reads-of-a-founding-stopped-every-node.md), was worse.
+**Fix.** A ledger stands still while its shard is down, so every round of the fleet finds the same head. While reads queue, the node remembers each committee's answer with the head and the level that it was read at. A later round that finds the same two gets that answer, and pays only for its callers. Each read still waits for a round of its own, so none is staler than before.
 
-**Test.** None.
+The further committees of an attestation have a line of their own, and lone reads have 10,000 more places. So a small read passes even a flood that the node has no room to remember.
+
+The tester also proposed to take turns by the client's request. That was not built: in an overload every attestation would be partial, where a line by arrival finishes most of them whole.
+
+**Tests.** `a_hundred_payers_get_whole_attestations_of_a_down_shard_and_hold_up_no_lone_read`, in [`costs.rs`](../../../crates/sim/tests/scripts/costs.rs), has the planted bug `each-round-reads-the-ledger-again`. The test after it rotates a remembered committee.
+
+On real processes, with builds for tests on a machine with a load of 150, we ran the case for 8 s, once each way. The payers got 713 whole attestations before and 2,764 after, and the small read took at most 1.8 s before and 0.4 s after. We did not measure whether the node or the script set that rate.
+
+**Cost.** By calculation, up to 8 MiB on each node, for ten seconds after reads have queued. It does not depend on the fleet's size or its regions.
+
+**What is left.** A node remembers about 3,000 committees of 18 members. Further ones are read at the old pace, and one tenant can take that room from another.

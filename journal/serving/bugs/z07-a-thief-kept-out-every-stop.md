@@ -23,4 +23,14 @@ The server cannot tell a stop from an opener's withdrawal, or a stopper from a s
 
 **What is left.** A stop by an id's first digits reads the whole history, at ten pages a second while the quota is used up. A stop by the whole id or by the reference reads no page of it.
 
-Only `requests_per_s` and the node's own limits bound what the exempt requests hold. A thief with many connections can still fill the reserve with large rotations, as he could for reports. The reserve is also closed to a stop if the credential has no `memory_mib`, or one so large that the node is full first.
+## With no quota
+
+The reserve was closed to a stop if the credential had no `memory_mib`, or one so large that the node was full first. A thief could also fill it with reports or large rotations.
+
+**Fix.** What a stop needs may use the reserve under any credential, at the ten requests a second that each connection earns. Its small steps may go an eighth of `in_flight` past where reports and rotations stop.
+
+**Test.** `nor_does_he_under_a_credential_with_no_quota_if_he_fills_the_reserve_with_reports`, with the planted bug `only-a-quota-gives-a-stop-room`. Four older tests filled a node and expected a plain read to be shed. They now send an approval, or a read that no stop needs, and expect the same counts.
+
+**Cost.** An overloaded node takes up to ten more small reads a second from each connection. The reserve for votes on proposals can be a quarter smaller.
+
+**What is left.** A thief can fill the further eighth too, with stops and reads of his own for a shard that is away, from many connections. Nothing tells those from an honest stop. `a_stop_passes_a_thief_who_sends_stops_on_many_connections` is expected to fail.

@@ -24,6 +24,6 @@ Both of the tester's scripts now exit with 0. These figures are from a build for
 | Its worst wait | 3.2 s | 0.65 s and 1.04 s |
 | Elections | 9 to 18 | 0 |
 
-**Cost.** Each attested decision counts as 64 KiB of its credential's memory while the request is in flight. Nothing that is signed or stored has changed.
+**Cost.** Each attested decision counted as 64 KiB of its credential's memory while the request was in flight. That brought [Y162](y162-attested-decisions-fill-a-node.md), whose fix counts the voters as they arrive. Nothing that is signed or stored has changed.
 
-**What is left.** No request weighs over 2 MiB, so an attestation of 64 decisions with 1,000 votes each holds twice what it is charged. The flood still slows the other tenant, and no profile has said why. A guess is that routing each name costs more than the 2 µs at which it is priced. The test of every kind counts reads of the ledgers. It does not count memory or the leader's work, and it does not compare them with the server's prices.
+**What is left.** The flood still slows the other tenant, and no profile has said why. A guess is that routing each name costs more than the 2 µs at which it is priced. The test of every kind counts reads of the ledgers. It does not count memory or the leader's work, and it does not compare them with the server's prices.

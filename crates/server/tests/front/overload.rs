@@ -13,6 +13,11 @@ pub async fn holding_at_most(in_flight: u32) -> TestNode {
     node
 }
 
+/// A read that a stop needs would pass a full node, once its connection is a tenth of a second old.
+pub fn read_for_no_stop() -> Request {
+    Request::Founding { committee: treasury() }
+}
+
 /// Sends `count` copies on a stream of their own, and returns how many were not shed.
 pub async fn admitted(node: &TestNode, request: Request, count: usize) -> usize {
     admitted_on(node, node.exchange().await.unwrap(), request, count).await
@@ -39,7 +44,7 @@ async fn opens_are_shed_first_and_governance_last() {
     let node = holding_at_most(40).await;
     assert_eq!(admitted(&node, Request::Open(open(0).into()), 50).await, 10);
     assert_eq!(admitted(&node, Request::Vote(vote()), 50).await, 20);
-    assert_eq!(admitted(&node, read(), 50).await, 0);
+    assert_eq!(admitted(&node, read_for_no_stop(), 50).await, 0);
     assert_eq!(admitted(&node, Request::Vote(forged_vote()), 50).await, 0, "shed unverified");
     assert_eq!(admitted(&node, Request::Propose(proposal(&genesis()).into()), 50).await, 10);
     assert_eq!(admitted(&node, wait(), 50).await, 2, "waits are counted apart");
@@ -51,8 +56,8 @@ async fn opens_are_shed_first_and_governance_last() {
 #[tokio::test]
 async fn one_stream_cannot_take_all_the_room() {
     let node = holding_at_most(40).await;
-    assert_eq!(admitted(&node, read(), 50).await, 20);
-    assert_eq!(admitted(&node, read(), 50).await, 10);
+    assert_eq!(admitted(&node, Request::Vote(vote()), 50).await, 20);
+    assert_eq!(admitted(&node, Request::Vote(vote()), 50).await, 10);
 }
 
 #[tokio::test]

@@ -205,6 +205,60 @@ async fn whoever_fills_the_node_with_what_passes_the_quota_keeps_out_no_stop() {
 }
 
 #[tokio::test]
+async fn nor_does_he_under_a_credential_with_no_quota_if_he_fills_the_reserve_with_reports() {
+    let limits = ServerLimits { in_flight: 1600, streams: 16, ..Default::default() };
+    let node = acme_with(json!({}), limits).await;
+    node.mock.hold();
+    let mut stopper = node.exchange_as(&token("acme")).await.unwrap();
+    let ticking = stop_time();
+    tokio::time::advance(Duration::from_secs(1)).await;
+    ticking.abort();
+    tokio::time::resume();
+    let report = Request::Report(Report::sign(&genesis(), key(1).public_key(), &key(2)).into());
+    let mut passed = 0;
+    while passed * 2 < 2400 {
+        let thief = node.exchange_as(&token("acme")).await.unwrap();
+        passed += admitted_on(&node, thief, report.clone(), 800).await;
+    }
+    let steps = steps_of_a_stop();
+    stopper.send(0, steps.iter().map(encoded).chain([Default::default()]));
+    assert_eq!(stopper.codes(1).await, [(6, "invalid")].into());
+    node.mock.until_seen(passed + steps.len()).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug Z7: ")]
+async fn a_stop_passes_a_thief_who_sends_stops_on_many_connections() {
+    let node = acme_with(json!({}), ServerLimits { in_flight: 16, ..Default::default() }).await;
+    node.mock.hold();
+    let mut streams = Vec::new();
+    for _ in 0..30 {
+        streams.push(node.exchange_as(&token("acme")).await.unwrap());
+    }
+    let ticking = stop_time();
+    tokio::time::advance(Duration::from_secs(1)).await;
+    ticking.abort();
+    tokio::time::resume();
+    let mut last = 0;
+    for stream in streams {
+        last = admitted_on(&node, stream, vote_to(Choice::Withdraw), 1).await;
+    }
+    assert_eq!(last, 1, "open bug Z7: his stops keep out another's");
+}
+
+#[tokio::test]
+async fn attestations_that_wait_for_a_shard_leave_room_for_their_credentials_opens() {
+    let node = acme_with(json!({}), ServerLimits::default().within(512 << 20)).await;
+    node.mock.hold();
+    let (committees, decisions) = (vec![treasury()], vec![Id::ZERO; 64]);
+    let attest = Request::Attest { nonce: Nonce::ZERO, committees, decisions };
+    let relay = node.exchange_as(&token("acme")).await.unwrap();
+    assert_eq!(admitted_on(&node, relay, attest, 100).await, 100);
+    let opener = node.exchange_as(&token("acme")).await.unwrap();
+    assert_eq!(admitted_on(&node, opener, Request::Open(open(0).into()), 10).await, 10);
+}
+
+#[tokio::test]
 async fn whoever_takes_a_credential_past_twice_its_memory_closes_no_stoppers_connection() {
     let node = acme_with(json!({"memory_mib": 1}), ServerLimits::default()).await;
     node.mock.script(|request| (!request.is_governance()).then(|| counted(0)));

@@ -2,7 +2,7 @@
 
 use crate::fixtures::*;
 use crate::mock::TestNode;
-use crate::overload::{admitted, holding_at_most};
+use crate::overload::{admitted, holding_at_most, read_for_no_stop};
 use quorate_protocol::*;
 use serde_json::json;
 
@@ -45,7 +45,7 @@ async fn they_get_through_a_node_that_a_thief_has_filled() {
         for _ in 0..3 {
             assert!(admitted(&node, flood.clone(), 50).await < 50);
         }
-        assert_eq!(admitted(&node, read(), 1).await, 0);
+        assert_eq!(admitted(&node, read_for_no_stop(), 1).await, 0);
         assert_eq!(admitted(&node, Request::Report(report(1).into()), 1).await, 1);
         assert_eq!(admitted(&node, Request::Enact(approved().into()), 1).await, 1);
     }

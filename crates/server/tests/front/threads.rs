@@ -73,14 +73,15 @@ async fn the_fronts_share_one_room_for_requests_and_a_fresh_backend_frees_all_of
     let mut waiting = streams(&node).await;
     waiting.iter().for_each(|stream| stream.send(0, repeat_n(encoded(&read()), 9)));
     node.mock.until_seen(9 * FRONTS).await;
-    assert_eq!(admitted_on(&node, node.exchange().await.unwrap(), read(), 50).await, 3);
+    let approval = || Request::Vote(vote());
+    assert_eq!(admitted_on(&node, node.exchange().await.unwrap(), approval(), 50).await, 3);
 
     node.mock.responder.abandon();
     node.mock.release();
     for stream in &mut waiting {
         assert_eq!(stream.responses.message().await.unwrap_err().code(), Code::Unavailable);
     }
-    assert_eq!(admitted_on(&node, node.exchange().await.unwrap(), read(), 50).await, 20);
+    assert_eq!(admitted_on(&node, node.exchange().await.unwrap(), approval(), 50).await, 20);
 }
 
 #[tokio::test]

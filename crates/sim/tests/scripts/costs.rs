@@ -263,3 +263,115 @@ fn an_attestation_that_waits_for_one_committee_keeps_no_epoch_of_another() {
     assert_eq!(attestation.committees.len(), attestation::MAX_ATTESTED);
     assert_eq!(attestation.committees[0].hash, epoch.hash());
 }
+
+/// Five nodes, and so many committees of 18 on a shard that is down. Returns their names, and a node with no replica.
+fn stranded(count: usize) -> (Script, Vec<Name>, NodeId) {
+    let mut script = Script::new(Scenario::calm(5, 3, 1));
+    let keys = Vec::from_iter((0..18).map(|nth| SecretKey::from_seed([nth + 100; 32])));
+    let member = |(nth, key): (_, &SecretKey)| {
+        Member::voter(format!("n{nth}").parse().unwrap(), key.public_key())
+    };
+    let config = Config::new(keys.iter().enumerate().map(member).collect(), 1);
+    let names = Vec::from_iter((0..count).map(|nth| format!("vault-{nth}").parse().unwrap()));
+    for name in &names {
+        let epoch = script.first_epoch(0, *name, config.clone());
+        script.insist(0, Request::Found(Link::found(epoch, &keys).into())).unwrap();
+    }
+    let replicas = script.replicas(0);
+    let asked = script.others(&replicas)[0];
+    script.cut_power(&replicas[..2]);
+    script.read(asked);
+    (script, names, asked)
+}
+
+#[test]
+fn a_hundred_payers_get_whole_attestations_of_a_down_shard_and_hold_up_no_lone_read() {
+    const PAYERS: u64 = 100;
+    let (mut script, committees, asked) = stranded(attestation::MAX_ATTESTED);
+    let attest = Request::Attest { nonce: Nonce::ZERO, committees, decisions: Vec::new() };
+    // Each comes in a round of its own.
+    (0..PAYERS).for_each(|nth| script.world.submit_after(nth, asked, nth, attest.clone()));
+    script.world.submit_after(PAYERS, asked, PAYERS, script.reading());
+    let mut answers = Vec::new();
+    for (ms, expected) in [(PAYERS + 30, PAYERS..=PAYERS), (200, 0..=PAYERS)] {
+        script.world.sleep(ms);
+        answers.extend(script.world.advance(script.world.now()));
+        for ticket in expected {
+            match answers.iter().find(|it| it.0 == ticket).map(|it| &it.1) {
+                Some(Ok(Reply::Attestation(it))) => assert_eq!(it.committees.len(), 200),
+                other => assert!(matches!(other, Some(Ok(_))), "{ticket} has {other:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn what_is_remembered_of_a_down_shard_does_not_outlast_a_rotation() {
+    let (mut script, mut committees, asked) = stranded(2);
+    committees.insert(1, script.name);
+    let attest = Request::Attest { nonce: Nonce::ZERO, committees, decisions: Vec::new() };
+    let epoch = |script: &mut Script| match script.insist(asked, attest.clone()) {
+        Ok(Reply::Attestation(it)) => it.committees[1].epoch,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(epoch(&mut script), 1);
+    let (began, replicas) = (script.world.now(), script.replicas(asked));
+    script.start(&replicas[..2]);
+    script.world.sleep(3000);
+    script.rotate(asked);
+    script.cut_power(&replicas[..2]);
+    assert_eq!(epoch(&mut script), 2);
+    assert!(script.world.now() < began + 10_000, "it had forgotten by itself");
+}
+
+#[test]
+fn attestations_keep_only_so_many_voters_and_leave_room_for_another_credentials() {
+    const FLOOD: u64 = 200;
+    let mut it = Largest::new();
+    let mut approved = it.rotation();
+    let mut all = it.script.epoch.config().clone();
+    (all.threshold, all.rotation_threshold) = (MAX_MEMBERS as _, MAX_MEMBERS as _);
+    let next = it.script.epoch.successor(all).unwrap().into();
+    let proposal = Proposal { next, ..approved.proposal.body }.sign(operator(1).0);
+    approved = Approved::by(proposal, it.keys.iter().chain([operator(1).0]));
+    let epoch = approved.proposal.body.next.clone();
+    it.script.execute(it.asked, Request::Enact(approved.into()));
+    let (Request::Open(open), _) = it.script.decision(it.asked) else { unreachable!() };
+    let id = open.body.id();
+    it.script.insist(it.asked, Request::Open(open)).unwrap();
+    for key in &it.keys {
+        let vote = Vote::sign(Subject::Decision, &epoch, id, Choice::Approve, key);
+        it.script.world.submit(it.asked, 0, Request::Vote(vote));
+    }
+    it.script.world.sleep(200);
+    it.script.world.advance(it.script.world.now());
+    let (committees, decisions) = (vec![it.script.name], vec![id; 16]);
+    let attest = Request::Attest { nonce: Nonce::ZERO, committees, decisions };
+    let leader = it.script.replicas(it.asked)[0];
+    let codes = |it: &mut Largest, senders: &[&str]| {
+        for (ticket, sender) in (0..).zip(senders) {
+            it.script
+                .world
+                .senders
+                .insert(ticket, Sender::Reader(Box::new(sender.parse().unwrap()), Prefixes::ALL));
+            it.script.world.submit(leader, ticket, attest.clone());
+        }
+        it.script.world.sleep(500);
+        let mut answers = it.script.world.advance(it.script.world.now());
+        answers.sort_by_key(|it| it.0);
+        Vec::from_iter(answers.into_iter().map(|(_, answer)| match answer {
+            Ok(Reply::Attestation(it)) => {
+                let each = it.decisions.unwrap().each;
+                assert!(each.len() == 16 && each[15].approvals.len() == MAX_MEMBERS - 1);
+                true
+            }
+            Err(Failure::Unknown(Unknown::Busy)) => false,
+            other => panic!("{other:?}"),
+        }))
+    };
+    let senders = [vec!["hog"; FLOOD as usize], vec!["acme"]].concat();
+    let first = codes(&mut it, &senders);
+    let whole = first.iter().filter(|it| **it).count();
+    assert!((10..150).contains(&whole) && first[FLOOD as usize], "{whole} were whole");
+    assert_eq!(codes(&mut it, &senders[..10]), [true; 10], "the room was not given back");
+}
