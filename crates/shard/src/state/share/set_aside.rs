@@ -45,7 +45,7 @@ pub(in crate::state) fn set_aside_for(epoch: &Epoch) -> u64 {
     let reports = keys as u64 * first_report_bytes(keys) + 2 * envelopes;
     let places: u64 = epoch.keys().map(place_bytes).sum();
     let withheld = places + (kinds * WAITS_WITHOUT_ROOM) as u64 * envelopes;
-    withheld + epoch_bytes(epoch) - marks + waits + reports
+    withheld.max(epoch_bytes(epoch) - marks + waits + reports)
 }
 
 /// How much more must be set aside before `next` may follow `live`.
