@@ -101,3 +101,10 @@ The same memory still holds about an eighth as many committees as in 0.8.0.
 **What is still open.** Each pool now has a bound, but the pools overlap. First reports and places can each take most of a shard's part, and marks and decisions come on top.
 By calculation, tenants who fill every pool in turn can bring a shard to about four times its part. `budgets::so_do_first_reports_and_proposals_together` is expected to fail.
 It was so before, with the reserve for the places. To make the pools add up would cut each to a quarter, and the committees that fit with them.
+
+## Adding up two of the pools
+
+A committee has the larger of two amounts set aside: one for its reports and waits, and one for its places. The commit "Set aside the sum of a committee's reports and places" made that their sum, and the next reverted it.
+
+A shard of 512 KiB then took at most five committees of 20, so four tests of `budgets` failed at their foundings. This bug's own was among them, so the run did not show whether the sum holds the bound. A fifth failed because a committee on a small shard could no longer seat a key.
+By calculation the sum nearly halves the committees that fit, and marks and decisions would still come on top. The honest user would pay for a part of a cure, so the bug stays open.
