@@ -526,13 +526,14 @@ impl<'a, H: Host> Shell<'a, H> {
         for (shard, all) in asked {
             let check = self.check_footing(shard).boxed_local().shared();
             for names in all.chunks(MAX_ATTESTED) {
-                self.permits.extend(names.iter().map(|it| (*it, Permit::begin())));
+                let permit = Permit::begin();
+                self.permits.extend(names.iter().map(|it| (*it, permit)));
                 let together = prover.attest(names.to_vec()).boxed_local().shared();
                 for &committee in names {
                     let early = self.is_check_due(shard, committee).then(|| check.clone());
                     let word = beside(prover.word(committee, together.clone()), early);
-                    let word =
-                        unless_lost(word, self.unless_confirmed(shard, committee, check.clone()));
+                    let check = self.unless_confirmed(shard, committee, check.clone());
+                    let word = unless_lost(word, permit, check);
                     self.spawn(word.map(move |it| Event::Word(committee, it)));
                 }
             }
@@ -675,13 +676,15 @@ async fn beside<T>(main: impl Future<Output = T>, other: Option<impl Future>) ->
     }
 }
 
-/// A word that holds every approval starts nothing, so it does not wait for the feed.
+/// A word that holds every approval starts nothing, so it does not wait for the feed. Nor does one whose permit has
+/// lapsed. Under a low rate that check would take the very request that the next attestation needs.
 async fn unless_lost(
     word: impl Future<Output = Result<Word>>,
+    permit: Permit,
     footing: impl Future<Output = Footed>,
 ) -> Result<Word> {
     let word = word.await?;
-    match if word.holds_all() { Ok(None) } else { footing.await } {
+    match if word.holds_all() || !permit.is_good() { Ok(None) } else { footing.await } {
         Ok(None) => Ok(word),
         Ok(Some(gone_back)) => Err(gone_back.into()),
         Err(quorate_client::Error::Failure(why)) => Err(why.into()),
@@ -723,4 +726,21 @@ pub fn is_unanswered(why: &Error) -> bool {
 
 pub fn seems_gone(why: &Error) -> bool {
     why.downcast_ref().and_then(quorate_client::why_gone).is_some()
+}
+
+#[test]
+fn a_word_whose_permit_has_lapsed_spends_no_request_on_a_check() {
+    let word = Word {
+        number: 1,
+        hash: quorate_crypto::Hash::ZERO,
+        is_frozen: false,
+        is_revoking: false,
+        is_restored: false,
+        generation: 1,
+        generation_id: None,
+        departures: 0,
+    };
+    let lapsed = Permit::since(Moment { wall_ms: 0, ..Moment::now() });
+    let heard = unless_lost(async { Ok(word) }, lapsed, std::future::pending());
+    assert!(heard.now_or_never().is_some());
 }

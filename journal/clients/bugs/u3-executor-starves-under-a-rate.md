@@ -44,6 +44,7 @@ With 64 shards at one a second, or 256 at three, it had paid nothing when those 
 **Cost.** A request that waits for a limit has a task. While other reads wait, a pass over the shards takes up to twice as long.
 
 **What is left.** An approval is found only when its shard is polled. That takes up to two seconds for each shard at one request a second, and no order of requests could make it less than one.
-Payments stay slow at that rate, since each needs an attestation that passes at its first try. With 20 shards and a backlog of 30, in one run each of a debug build, the executor paid none in 150 s before the fix. After it, it paid four, the first after 86 s.
+
+**A second cause.** With 20 shards and a backlog of 30 at that rate, the executor paid none in 150 s before the fix, and only four after it. An attestation that had waited for its turn was followed by the feed's check, although its permit had lapsed. That took the rest of the burst, so the next attestation had to wait too. Such a check is now left out, since a lapsed permit starts nothing. The executor then paid twelve: the first after 83 s, and one every 6 s from there. These are single runs of a debug build. `a_word_whose_permit_has_lapsed_spends_no_request_on_a_check` in [`shell.rs`](../../../crates/executor/src/shell.rs) keeps the rule.
 
 **Test.** `a_refused_read_does_not_wait_behind_idle_polls` in [`limits.rs`](../../../crates/client/src/limits.rs) was the expected failure. It is rewritten for the new line, with the same bound.
