@@ -50,9 +50,9 @@ Two first runs were void, since the generators lagged by 10 s. One more pair har
 
 **Still open.**
 
-- **One hot committee misses the aim of 0.1%,** with 0.33 and 1.9%. It still swings with a period of about five seconds. A client moves that shard's writes from one entry node to another, and each learns a ceiling of its own. The ceiling would have to be the leader's.
+- **One hot committee misses the aim of 0.1%,** with 0.33 and 1.9%. It still swings with a period of about five seconds. A client moves that shard's writes from one entry node to another, and each learns a ceiling of its own. The ceiling would have to be the leader's. Since those runs, [a full window](../../speed/bugs/y241-an-old-client-drowns-new-nodes.md) gives any entry node a ceiling within half a second. In the model of a client that moves so, late votes fell from 6% to none, but they still wait 4.7 s where a single entry has 1.9. `its_votes_then_wait_hardly_longer` in [`windows.rs`](../../../crates/flow/tests/windows.rs) is expected to fail. The hot committee's real runs were not repeated.
 - An open that is in doubt is sent until it is settled, and a late one waits long for its turn. We think that those are the waits of 17 to 20 s, but did not trace them.
-- The Python and TypeScript clients have no backlog, and retry a shed open until their timeout, as before.
+- The Python and TypeScript clients have no backlog, and [retry a shed open until their timeout](y311-y312-python-and-typescript-wait-long.md).
 
 **Tests.** In [`backlog.rs`](../../../crates/client/src/dispatch/backlog.rs), `past_a_shards_capacity_opens_are_refused_promptly_and_none_is_left_for_afterwards`, `a_burst_a_stall_and_an_outage_refuse_no_open` and `opens_that_an_overload_has_held_behind_votes_do_not_leave_all_at_once`. Among the server's, `in_a_lasting_overload_an_open_ends_as_not_admitted_only_if_no_try_was`.
 

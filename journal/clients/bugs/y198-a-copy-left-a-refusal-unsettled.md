@@ -9,3 +9,5 @@
 **Fix.** Neither sends a copy to a leader that is only slow. [The design](../copies-that-feed-a-stall.md) has the figures and the cost. A copy that a change of leader really leaves in doubt still waits.
 
 **Test.** `a_request_that_waits_at_its_leader_is_not_sent_again_and_its_refusal_stands` in the simulator's [`forwarding.rs`](../../../crates/sim/tests/scripts/forwarding.rs).
+
+**What is left.** No client can end that wait alone. It cannot tell a lost copy from one that is still on its way, and a later rotation may let a removed key open again. A revoked key never gets a seat again, so a refusal that said so could be final. For any other, the shard would have to record its refusal of that id. Either changes the guard of R, and neither was tried. `test_a_revoked_opener_is_refused_although_its_first_copy_was_lost` in [`test_open_waits.py`](../../../clients/python/tests/test_open_waits.py) is expected to fail.

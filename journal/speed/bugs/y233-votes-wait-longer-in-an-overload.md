@@ -1,6 +1,6 @@
 # Y233: in an overload, votes wait three times as long as in 0.10.0
 
-> Open. The nodes finish as many decisions or more, but a vote's p99 is longer. The cause is not traced.
+> Mended in part, with [Y241](y241-an-old-client-drowns-new-nodes.md). The votes of an overload's first opens still wait longer.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0.
 
@@ -18,4 +18,10 @@ One more pair had 354 and 1,139 ms.
 
 **Cause.** The client changed too, but [runs that crossed the builds](y241-an-old-client-drowns-new-nodes.md) put it down to the nodes. We first blamed the fix of [K80](k80-stolen-time-sheds-a-calm-load.md), but taking it out alone changes little. With 30% of the time stolen and the client of 0.10.0, a vote's p99 was 5.9 s with it and 5.6 s without. It fell to 1.0 s once the nodes also stopped waiting for a backlog to stand (`STANDING_S` and `STALL_S`, from `5a35b1d3`). Each figure is one run of a debug build. The overload with no stolen time was not taken apart, so its cause is still unknown.
 
-**Cure.** None is known. Without those rules the nodes approved a third as many decisions in that run, and they shed calm loads again. **Test.** None.
+**Fix.** A trace showed that the nodes hardly refused at all, because the backlog lay in the client. [Y241](y241-an-old-client-drowns-new-nodes.md) has the rule, and the figures of old and new nodes side by side.
+
+**What is left.** Until its votes come, an overload looks like a surge that the node can carry. Nodes of 0.10.0 refused both at the first long wait, which was K80. In the model, the votes of the first opens wait 2.6 s with 70% stolen, where they waited 5.9 s before the fix, and 0.1 s under the rule of 0.10.0. Where nothing is stolen, the model never meets the new rule.
+
+We keep both older rules all the same. Without them the nodes approved a third as many decisions in the run above, and the model's calm surge loses 29,812 opens.
+
+**Test.** `the_votes_of_an_overloads_first_opens_wait_for_less_than_a_second` in [`windows.rs`](../../../crates/flow/tests/windows.rs) is expected to fail.

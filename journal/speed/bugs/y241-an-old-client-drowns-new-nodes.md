@@ -1,6 +1,6 @@
 # Y241: under a client of 0.10.0, overloaded nodes let decisions expire
 
-> Open, and brought by this level's fixes. If a host steals time from overloaded nodes, 10 to 20% of the decisions that they accept from a Rust client of 0.10.0 expire. None did with today's client.
+> If a host stole time from overloaded nodes, 10 to 20% of the decisions that they accepted from a Rust client of 0.10.0 expired. The overload lay in the client, behind its window, and the nodes now take a full window for a long wait. That ended the expiries in three real runs of four.
 
 **Found by** a model that crossed the builds on real processes, to tell the client's part of [Y233](y233-votes-wait-longer-in-an-overload.md) from the nodes'.
 
@@ -19,11 +19,11 @@
 | None, 24,000 | 0.10.0 | Today's | 1 | 0 | 0.7 |
 | | 0.10.0 | 0.10.0 | 1 | 0 | 0.3 |
 
-Today's nodes approved more in every such pair, up to four times as many. The last two rows show that Y233 is the nodes' doing.
+*Today's* means before the fix. Those nodes approved more in every such pair, up to four times as many. The last two rows show that Y233 is the nodes' doing.
 
 **A wrong guess.** The two clean runs of `e6825039` made us blame `257ab07b`, the fix of [K80](k80-stolen-time-sheds-a-calm-load.md), alone. But a second model then ran that earlier build again. It let 5 and 23% expire with 70% stolen, and 3% with 30% stolen, while nodes of 0.10.0 beside it let none. Taking all of `257ab07b` out of today's nodes does not end the bug either.
 
-**Cause.** Two rules in `crates/flow/src/opens.rs` each delay the first refusals, and either is enough:
+**The rules that brought it.** Two rules in `crates/flow/src/opens.rs` each delay the first refusals, and either is enough:
 
 - **Standing**, from `5a35b1d3`. The ceiling refuses only once the node has been full without a break for `STANDING_S`, which is up to 0.3 s. In 0.10.0 it refused at once.
 - **Theft**, from `257ab07b`. Stolen time is taken off each wait, which is 0.7 s for a calm node that loses 70%.
@@ -45,6 +45,58 @@ We took the rules out with temporary switches in one debug build, and ran four v
 | | All of `257ab07b` | 1 | 5% | 5.6 | 146 |
 | | Standing, `STALL_S`, and theft or all of `257ab07b` | 2 | 0 | 0.6 and 1.0 | 52 and 66 |
 
-So decisions expired in all 13 runs that kept either rule, and in 1 of the 15 that kept neither. The rest is inferred and was not traced: a node that refuses late takes more opens than it can finish, and the old client then [sends every write again](../../clients/copies-that-feed-a-stall.md), which lengthens the waits further. In all these runs, the overload and the theft began together on a fresh node.
+So decisions expired in all 13 runs that kept either rule, and in 1 of the 15 that kept neither.
 
-**Cure.** None is known. A cap on what theft may excuse cannot be enough, since excusing nothing is not. Taking both rules out brings back the shedding of calm loads that they ended: without them and `STALL_S`, five of the twelve tests in `crates/flow/tests/overload.rs` fail, and with 30% stolen the nodes approve less than half as many. That file's model has no client that sends its votes again, so add one first. The Python and TypeScript clients were not tried. **Test.** None.
+**A second wrong guess.** We inferred that the nodes refused late, and that the old client's [copies](../../clients/copies-that-feed-a-stall.md) then lengthened the waits. But one run let 4% expire with no retry at all.
+
+**Cause.** A trace of each queue, five times a second, showed that the nodes refused no live open at all.
+
+1. The client sends at most 16,384 requests of a shard. So the node's waits were 70 to 300 ms, which theft excused, and the rest of the backlog lay in the client.
+2. That window arrives in one burst and is answered in one. Each burst begins at an empty queue, so no backlog ever stood.
+3. While votes filled the window, no open came, and the debt faded. Once the votes had drained, 12,000 to 20,000 opens came within half a second, and all were taken. They had waited for seconds, and their votes needed six more.
+4. The client moves its writes from a crowded node to another, so those opens often reached a node that had seen none before.
+
+**Fix.** A queue is full and overloaded once one connection has had half of that window unanswered for 0.5 s, with no gap of 0.7 s. The node must also have had a wait of 30 ms in the last two seconds, with no theft taken off, since distance alone fills a window too. Governance that waits its turn does not count. A node with no ceiling then takes its present debt for one, or 2,000 if that is more. Both earlier rules stay.
+
+[`windows.rs`](../../../crates/flow/tests/windows.rs) models such a client. It needs no copies to show the bug. These are its figures for a node that carries 3,000 decisions a second while 70% of its time is stolen, at 1.7 and 4 times that load.
+
+| Rule | Capacity used, % | Late votes, % | Longest wait after the first 10 s, s |
+|---|---:|---:|---:|
+| Before | 101 and 110 | 17 and 6 | 6.1 and 6.5 |
+| That of 0.10.0, which also sheds a calm surge | 5 and 6 | 0 | 0.1 |
+| Only batches of votes count, for 1 s | 106 and 110 | 0 | 2.3 and 3.5 |
+| Only those, for 0.5 s | 104 and 99 | 0 | 2.1 and 2.4 |
+| Batches of opens count too, which is the fix | 98 and 105 | 0 | 1.4 and 1.9 |
+
+The model is too hard on 0.10.0, whose real nodes finish about as many decisions as ours. Three designs lost:
+
+- To ask for the long wait in the same batch as the full window. A node often reads a whole window before any of it has waited, and 50% expired in one real run.
+- To shut the door while the window is full. It used up to a tenth less of the model's capacity, and waits were longer at the higher rates.
+- To count only votes. When the model's client moves from node to node, 6% of its votes are still late.
+
+**Measured** with debug builds, three fleets at a time, each on one core. The machine's load was 120 to 190. Each cell has one figure for each run, and no run had a violation.
+
+| Stolen, and offered a second | Client | Nodes | Expired, % | A vote's p99, s | Approved, thousands |
+|---|---|---|---:|---:|---:|
+| 70%, 12,000 | 0.10.0 | Before | 2.3, 6.3, 21.7 | 4.0, 5.5, 27.8 | 81, 60, 64 |
+| | | After | 0, 3.7, 0 | 4.4, 19.3, 1.3 | 59, 35, 72 |
+| | | 0.10.0 | 0, 0, 0 | 1.5, 2.2, 0.9 | 34, 48, 80 |
+| 30%, 16,000 | 0.10.0 | Before | 45.9 | 11.4 | 91 |
+| | | After | 0 | 2.1 | 126 |
+| | | 0.10.0 | 0 | 0.8 | 174 |
+| 70%, 12,000 | Today's | Before | 0 | 1.6 | 57 |
+| | | After | 0 | 1.6 | 49 |
+| | | 0.10.0 | 0 | 1.2 | 57 |
+| None, 24,000 | Today's | Before | 86 | 37.7 | 42 |
+| | | After | 0.2 | 5.3 | 118 |
+| | | 0.10.0 | 68 | 10.8 | 73 |
+
+The generators lagged by over a second in the second run of the first two rows, in the fourth and fifth rows, and by 3 to 8 s in the last three, so those say little of the nodes alone. In five earlier runs beside trial rules, the old rule let 1 to 33% expire, and in four, nodes of 0.10.0 let 0 to 7%.
+
+Two calm loads, of 1,500 a second with 70% stolen and 4,000 with 30%, lost nothing before or after. Nodes of 0.10.0 refused 192 opens of the second.
+
+**What is left.** One run of four still let 3.7% expire. Its requests also met timeouts and a shard with no leader, and it was not traced. Votes [still wait longer](y233-votes-wait-longer-in-an-overload.md) than under 0.10.0.
+
+**Tests.** `an_overload_that_lies_in_the_client_is_seen_though_theft_explains_every_wait`, `no_vote_is_late_although_the_client_moves_from_node_to_node` and `a_surge_that_the_node_carries_is_taken_whole_from_such_a_client` in `windows.rs`. The first two fail without the fix. The tests of [K80](k80-stolen-time-sheds-a-calm-load.md) are unchanged.
+
+**Cost.** The model's fastest node uses 84% of its capacity in an overload with 30% stolen, and not all. Real nodes approved from 42% fewer to 38% more under theft, in single runs. By calculation, three calm loads can now be metered for a few seconds, if their node also has long waits: a batch of far more than 8,192 opens, a connection whose requests for one dead shard reach that number, and one that sends 55,000 requests a second over a round trip of 150 ms. No message is added, and a fleet's size plays no part.

@@ -1,0 +1,55 @@
+"""Bugs that are still open, and make a caller wait. Each test fails by raising `Waited`."""
+
+import threading
+import time
+from unittest.mock import patch
+
+import pytest
+from proxy import NOT_ADMITTED, honest, hurried, script
+
+from quorate import Refused, Unknown
+
+
+class Waited(AssertionError):
+    pass
+
+
+def open_bug(id):
+    return pytest.mark.xfail(strict=True, raises=Waited, reason=f"open bug {id}")
+
+
+@open_bug("Y198")
+def test_a_revoked_opener_is_refused_although_its_first_copy_was_lost(
+    proxy, proxied, committee, alice, bob, carol
+):
+    without = committee.epoch.config.changed(revoke=[carol.public_key], rotation_threshold=2)
+    committee.enact(committee.epoch.successor(without), [alice, bob, carol])
+    proxy.writes_to_delay = 1
+    with hurried(proxy), pytest.raises((Refused, Unknown)) as failed:
+        proxied.open(b"pay", carol, no_reference=True)
+    assert not proxy.writes_to_delay
+    if failed.type is not Refused:
+        raise Waited(failed.value.code)
+
+
+@open_bug("Y311")
+def test_an_open_that_is_shed_again_and_again_is_given_up_early(proxy, proxied, alice):
+    script(proxy, "/decisions", NOT_ADMITTED)
+    began = time.monotonic()
+    with patch.object(proxy.client.transport, "_timeout", 6), pytest.raises(Unknown):
+        proxied.open(b"pay", alice, no_reference=True)
+    if time.monotonic() - began > 4:
+        raise Waited("it was sent again until the timeout")
+
+
+@open_bug("Y312")
+def test_a_read_soon_leaves_a_silent_node(proxy, proxied):
+    is_over = threading.Event()
+    script(proxy, proxied.name, lambda _: is_over.wait(60) and None, honest)
+    began = time.monotonic()
+    try:
+        proxied.refresh()
+    finally:
+        is_over.set()
+    if time.monotonic() - began > 2:
+        raise Waited("it asked no other node for 2 s")
