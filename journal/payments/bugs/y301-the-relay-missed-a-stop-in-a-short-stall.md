@@ -21,3 +21,5 @@
 **Tests.** `a_stop_that_the_inbox_does_not_tell_of_reaches_the_gate_before_the_next_search` and `a_relay_is_healthy_only_once_a_new_record_has_the_stops`.
 
 The second failed in 7 runs of 20 at first. Only the task that sends payments had noticed the gate's absence, and its recovery made `/healthz` pass before the next pulse saw the new record. Every task's recovery now asks for a new search. A record that is replaced with no call failing can still leave `/healthz` passing for one pulse of 2 s.
+
+**The rate,** by `measure/gate.py` with debug builds, on ten cores of a machine whose load was 130 to 190. In alternate runs, the build from before Y300 to Y306 gave 407, 381 and 491 transfers a second, and the one after gave 339, 440 and 410. The ranges overlap, and the two builds also differ in other fixes.
