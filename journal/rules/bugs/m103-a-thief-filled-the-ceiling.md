@@ -15,4 +15,4 @@ So each replica that comes to lead, and each restart, can let a committee pass t
 
 **What no rule can give.** A committee that has replaced and revoked each of its seats while the ceiling stayed full is refused the next such rotation. The thief's own committees send the same requests, so each could otherwise grow to 1,000 marks. It can still replace that key without revoking it, or revoke it without replacing it, so the removal gets through.
 
-**Tests.** `thieves::a_thief_who_founds_under_his_victims_credential_keeps_out_no_revocation` and the two after it. The second of the three was expected to fail.
+**Tests.** `thieves::a_thief_who_founds_under_his_victims_credential_keeps_out_no_revocation` and the two after it. The second of the three was expected to fail. `it_can_also_replace_and_revoke_a_seat_a_second_time` shows what is left, and is expected to fail.

@@ -43,4 +43,4 @@ Now a connection begins with one request in hand, if the node has ended one of i
 The thief gains a request for each connection, which costs the node less than the connection does. The test is `quotas::whoever_uses_up_a_quota_and_ends_the_others_connections_keeps_out_no_removal`.
 
 **Left.** A thief who replaces half of the quota's connections within the time of one request can still end that request. Nothing tells his connections from the others', so only a token of their own helps.
-This and the turn of each of his connections have no test. One that demanded more would have to tell two holders of one token apart.
+`quotas::nor_does_he_end_a_request_that_runs` shows that, and is expected to fail. The turn of each of his connections has no test, since a cure would have to tell two holders of one token apart.

@@ -371,6 +371,19 @@ async fn whoever_uses_up_a_quota_and_ends_the_others_connections_keeps_out_no_re
 }
 
 #[tokio::test]
+#[should_panic(expected = "open bug M60: ")]
+async fn nor_does_he_end_a_request_that_runs() {
+    let node = acme_with(json!({"connections": 1}), ServerLimits::default()).await;
+    node.mock.hold();
+    let mut member = node.exchange_as(&token("acme")).await.unwrap();
+    member.send(0, [encoded(&vote_to(Choice::Withdraw))]);
+    node.mock.until_seen(1).await;
+    let _thief = node.exchange_as(&token("acme")).await;
+    let ended = tokio::time::timeout(Duration::from_secs(60), member.responses.message()).await;
+    assert!(ended.is_err(), "open bug M60: the stop's stream has ended");
+}
+
+#[tokio::test]
 async fn a_proof_is_held_back_by_its_signatures_and_not_by_its_members() {
     let node = two_tenants(ServerLimits::default()).await;
     let mut greedy = node.exchange_as(&token("greedy")).await.unwrap();

@@ -377,3 +377,14 @@ fn at_the_ceiling_a_committee_can_replace_and_revoke_each_seat_once_and_then_sti
     assert!(refusal.to_string().contains("committee_bytes"), "{refusal}");
     shard.rotate(revoking("e", config("ab", 1)));
 }
+
+#[test]
+#[should_panic(expected = "open bug M103: ")]
+fn it_can_also_replace_and_revoke_a_seat_a_second_time() {
+    let mut shard = at_the_ceiling("xyz");
+    for (stolen, seated) in [("m", "abc"), ("c", "abd"), ("d", "abe"), ("e", "abf")] {
+        let item = shard.propose('a', revoking(stolen, config(seated, 1)));
+        let item = item.unwrap_or_else(|refusal| panic!("open bug M103: {refusal}"));
+        assert_eq!(shard.approve(&item, seated), Outcome::Executed);
+    }
+}
