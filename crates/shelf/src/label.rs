@@ -27,7 +27,12 @@ impl Shelf {
 
     /// Fails unless each store has its own label.
     pub fn check_labels(&self) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|(name, store)| self.check_label(*name, &**store, PATIENCE))
+        self.check_labels_within(PATIENCE)
+    }
+
+    /// Like [`Self::check_labels`], but each store has only so long.
+    pub fn check_labels_within(&self, patience: Duration) -> Result<(), Error> {
+        self.stores.iter().try_for_each(|(name, store)| self.check_label(*name, &**store, patience))
     }
 
     pub(crate) fn check_label(

@@ -27,6 +27,20 @@ pub struct PackRef {
     pub hash: Hash,
 }
 
+impl PackRef {
+    /// What its loss costs beside its own entries, as the end of a sentence. It is empty if it has no children.
+    pub fn words_for_children(&self) -> String {
+        match self.height {
+            0 => String::new(),
+            _ => format!(
+                ", which also lists the packs of entries {} to {}",
+                self.reaches_from,
+                self.first - 1
+            ),
+        }
+    }
+}
+
 /// The packs that are no other's children, oldest first. Level 8 stores it as it is.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct List {
@@ -96,6 +110,14 @@ pub(crate) fn reaching(siblings: &[PackRef], index: u64) -> Option<PackRef> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_loss_of_a_pack_names_those_that_it_lists() {
+        let (first, last, hash) = (70, 79, Hash::ZERO);
+        let pack =
+            PackRef { first, last, reaches_from: 5, height: 1, table_bytes: 0, size: 1, hash };
+        assert!(crate::Error::Lost(pack).to_string().ends_with("packs of entries 5 to 69"));
+    }
 
     #[test]
     fn a_million_packs_leave_a_short_list() {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -18,6 +18,10 @@ pub struct InMemory {
     pub is_down: AtomicBool,
     /// A put succeeds, and keeps nothing.
     pub drops_puts: AtomicBool,
+    /// It gives its label and its flags, and fails every read of a pack.
+    pub denies_packs: AtomicBool,
+    /// How many puts it has taken.
+    pub puts: AtomicUsize,
 }
 
 impl InMemory {
@@ -48,6 +52,7 @@ impl InMemory {
 impl Objects for InMemory {
     fn put(&self, name: &str, object: Bytes, _: Duration) -> io::Result<()> {
         let mut objects = self.reach()?;
+        self.puts.fetch_add(1, Relaxed);
         if !self.drops_puts.load(Relaxed) {
             self.unreadable().remove(name);
             objects.insert(name.into(), object);
@@ -57,7 +62,8 @@ impl Objects for InMemory {
 
     fn get(&self, name: &str, range: Range<u64>, _: Duration) -> io::Result<Option<Bytes>> {
         let objects = self.reach()?;
-        if objects.contains_key(name) && self.unreadable().contains(name) {
+        let is_denied = self.denies_packs.load(Relaxed) && name.split('/').count() > 2;
+        if is_denied || objects.contains_key(name) && self.unreadable().contains(name) {
             return Err(io::ErrorKind::InvalidData.into());
         }
         Ok(objects.get(name).map(|object| {

@@ -1,6 +1,7 @@
 //! The stores of one fleet, and how packs are put there.
 
 use crate::cache::Cache;
+use crate::upkeep::Puts;
 use crate::{Key, List, Pack, PackRef};
 use bytes::Bytes;
 use quorate_crypto::Hash;
@@ -47,7 +48,7 @@ pub enum Error {
     #[error("the store `{0}` does not give back the pack that was put there")]
     NotKept(Name),
     /// Every store has answered, and none has a good copy.
-    #[error("no store has a good copy of the pack of entries {} to {}", .0.first, .0.last)]
+    #[error("no store has a good copy of the pack of entries {} to {}{}", .0.first, .0.last, .0.words_for_children())]
     Lost(PackRef),
 }
 
@@ -77,6 +78,7 @@ pub struct Shelf {
     pub(crate) cache: Mutex<Cache>,
     /// The place of the store that last gave a reader what it wanted.
     pub(crate) favourite: AtomicUsize,
+    pub(crate) puts: Mutex<Puts>,
 }
 
 impl Shelf {
@@ -90,7 +92,15 @@ impl Shelf {
     ) -> Self {
         assert!(!stores.is_empty(), "a shelf has a store");
         let (stores, cache) = (Vec::from_iter(stores), Cache::new(sizes.cache_bytes).into());
-        Self { network, key, stores, sizes, cache, favourite: AtomicUsize::new(0) }
+        Self {
+            network,
+            key,
+            stores,
+            sizes,
+            cache,
+            favourite: AtomicUsize::new(0),
+            puts: Mutex::default(),
+        }
     }
 
     /// See [`Key::hash`].

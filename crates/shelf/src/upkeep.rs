@@ -5,11 +5,23 @@ use crate::{Error, List, Pack, PackRef, Shelf};
 use bytes::Bytes;
 use quorate_crypto::Hash;
 use quorate_protocol::{Name, ShardId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::MutexGuard;
 
 const RAISED: &[u8] = b"some copy was bad\n";
 const LOWERED: &[u8] = b"every copy was good\n";
 const MOST_FLAG_BYTES: u64 = 64;
+/// Once so many copies have stayed unreadable, the fault is taken to be the store's.
+const MOST_FUTILE_PUTS: usize = 3;
+
+/// What a node remembers of its puts, so that it does not repeat useless ones.
+#[derive(Default)]
+pub(crate) struct Puts {
+    /// The hash of each shard's last new pack, and how often that was put.
+    newest: BTreeMap<ShardId, (Hash, u32)>,
+    /// The copies that stayed unreadable when they were put again, by their store and their pack's hash.
+    futile: BTreeSet<(Name, Hash)>,
+}
 
 /// What the stores have of one pack.
 #[derive(Default)]
@@ -44,6 +56,45 @@ impl Shelf {
             }
         }
         found
+    }
+
+    /// Like [`Self::put`], unless it has put this very pack twice, and a store still cannot read it.
+    pub fn put_unless_futile(&self, shard: ShardId, pack: &Pack) -> Result<(), Error> {
+        let hash = pack.reference.hash;
+        let times = self.puts().newest.get(&shard).filter(|it| it.0 == hash).map_or(0, |it| it.1);
+        if times >= 2
+            && let read @ (Ok(()) | Err(Error::Unreadable(..))) = self.read_back(shard, pack)
+        {
+            return read;
+        }
+        self.put(shard, pack)?;
+        self.puts().newest.insert(shard, (hash, times + 1));
+        Ok(())
+    }
+
+    /// Notes that a copy was put again, and still cannot be read.
+    pub fn note_futile_put(&self, store: Name, pack: &PackRef) {
+        self.puts().futile.insert((store, pack.hash));
+    }
+
+    /// Whether it has proved useless to put an unreadable copy of this pack in that store again.
+    pub fn is_futile(&self, store: Name, pack: &PackRef) -> bool {
+        let futile = &self.puts().futile;
+        futile.contains(&(store, pack.hash))
+            || futile.iter().filter(|it| it.0 == store).count() >= MOST_FUTILE_PUTS
+    }
+
+    /// Has those puts tried again, and says whether there were any. Call it now and then.
+    pub fn forget_futile_puts(&self) -> bool {
+        let Puts { newest, futile } = &mut *self.puts();
+        let were_any = !futile.is_empty() || newest.values().any(|(_, times)| *times > 1);
+        futile.clear();
+        newest.values_mut().for_each(|(_, times)| *times = 1);
+        were_any
+    }
+
+    fn puts(&self) -> MutexGuard<'_, Puts> {
+        self.puts.lock().expect("no holder of this lock panics")
     }
 
     /// Whether every store has the pack's table. That is far less to read than the pack.

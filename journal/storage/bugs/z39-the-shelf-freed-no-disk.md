@@ -20,7 +20,7 @@ In one control run of six, all three nodes dropped entries once and never again,
 
 That script cancels its load at a random moment. If the moment falls between an open and its vote, the decision stays open, and one open decision keeps all of its shard's later entries on the nodes. Each log then stays at the last checkpoint that its replica keeps before that open. A copy of the control that always leaves one decision open showed the same on `6d96dea4`: all three logs moved once, to 3493, the stores grew from 250 to 491 MiB, and opens got `disk_full` under a healthy status. The data of the first run is gone, so that this was its cause is inferred.
 
-That is by design, since no vote may wait for a store, but nothing said so. The status now names such a log and its cause. It needs attention once the disk has less than twice its reserve. Any other log that spans over two windows needs attention after a minute. **The disks still fill.** To end that, a checkpoint would have to carry the entries of its open decisions.
+That is by design, since no vote may wait for a store, but nothing said so. The status now names such a log and its cause. Any other log that spans over two windows needs attention after a minute. The disks still filled until [a later fix](z40-an-open-decision-filled-the-disks.md).
 
 **Tests.** The six in `crates/sim/tests/scripts/shelf/stalls.rs`, five of them with a planted bug. Only the tester's script checks the checksum.
 

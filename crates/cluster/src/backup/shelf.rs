@@ -15,9 +15,10 @@ use quorate_client::{Client, ClusterFile};
 use quorate_core::BackedUp;
 use quorate_protocol::fleet::ShelfTerms;
 use quorate_protocol::reply::{Gap, GapCause, NetworkView};
-use quorate_protocol::{Name, ShardId};
+use quorate_protocol::{Name, NodeId, ShardId};
 use quorate_shelf::{Error, Shelf};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 /// What a command has found on the shelf.
@@ -68,11 +69,16 @@ pub fn verify_shelf(file: &ShelfFile, backup: &Path) -> Result<ShelfSummary> {
             };
             let mut found = shelf.scrub(shard, pack);
             found.failures.pop().map_or(Ok(()), Err)?;
-            summary.faults.extend(found.bad.iter().map(|store| {
-                format!(
-                    "the store `{store}` has no good copy of entries {} to {} of shard {shard}",
-                    pack.first, pack.last
-                )
+            summary
+                .faults
+                .extend(found.bad.iter().map(|store| match found.unreadable.get(store) {
+                Some(why) => format!("in shard {shard}, {why}"),
+                None => format!(
+                    "the store `{store}` has no good copy of entries {} to {} of shard {shard}{}",
+                    pack.first,
+                    pack.last,
+                    pack.words_for_children()
+                ),
             }));
             (summary.packs, summary.bytes, next) =
                 (summary.packs + 1, summary.bytes + pack.size, pack.last + 1);
@@ -98,15 +104,28 @@ async fn check_descent(client: &Client, manifest: &Manifest) -> Result<()> {
     Ok(())
 }
 
+/// The likeliest leader stays first, but the nodes that have `failed` for another shard come last.
+fn in_order_of_asking(replicas: &[NodeId], failed: &BTreeSet<NodeId>) -> Vec<NodeId> {
+    let mut replicas = replicas.to_vec();
+    replicas.sort_by_key(|id| failed.contains(id));
+    replicas
+}
+
 /// Asks the replicas in turn, since only the leader is sure to be up to date.
-fn first_needed(source: &Source, network: &NetworkView, shard: ShardId) -> Result<u64> {
-    let replicas = &network.shards[shard as usize].replicas;
+fn first_needed(
+    source: &Source,
+    network: &NetworkView,
+    shard: ShardId,
+    failed: &mut BTreeSet<NodeId>,
+) -> Result<u64> {
+    let replicas = in_order_of_asking(&network.shards[shard as usize].replicas, failed);
     let mut failures = String::new();
-    for node in network.nodes.iter().filter(|it| replicas.contains(&it.id)) {
+    for node in replicas.iter().filter_map(|id| network.nodes.iter().find(|it| it.id == *id)) {
         match source.first_needed(node, shard) {
             Ok(first) => return Ok(first),
             Err(why) => failures += &format!("\n  node {}: {why:#}", node.id),
         }
+        failed.insert(node.id);
     }
     bail!(
         "no replica says what shard {shard} still keeps, so nothing was deleted. A node of release 0.10.0 \
@@ -145,10 +164,10 @@ fn prune(
     }
     let all = expired.iter().flat_map(|(shard, packs)| packs.iter().map(|it| (*shard, it)));
     if let Some((cluster, network)) = live {
-        let source = Source::new(cluster)?;
+        let (source, mut failed) = (Source::new(cluster)?, BTreeSet::new());
         for (shard, packs) in &expired {
             let Some(last) = packs.iter().map(|it| it.last).max() else { continue };
-            let first = first_needed(&source, &network, *shard)?;
+            let first = first_needed(&source, &network, *shard, &mut failed)?;
             ensure!(
                 last < first,
                 "shard {shard} still keeps entries {first} to {last}, which had expired in that backup, so the fleet \
@@ -159,4 +178,9 @@ fn prune(
     }
     let bytes = all.clone().map(|(_, pack)| pack.size).sum();
     Ok(ShelfSummary { packs: all.count(), bytes, faults: Vec::new() })
+}
+
+#[test]
+fn a_node_that_has_failed_a_prune_is_asked_last() {
+    assert_eq!(in_order_of_asking(&[2, 0, 1], &[2].into()), [0, 1, 2]);
 }

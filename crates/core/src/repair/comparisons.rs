@@ -24,7 +24,7 @@ use quorate_planted::planted;
 use quorate_protocol::majority::is_half_or_more;
 use quorate_protocol::{NodeId, Unknown};
 use quorate_shard::state::ShardState;
-use quorate_store::{Supply, Want};
+use quorate_store::{Store, Supply, Want};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64;
@@ -131,6 +131,8 @@ pub(crate) struct Comparisons {
     /// The nodes that have let a question pass, and answered none since. They are asked, and not awaited.
     absent: BTreeSet<NodeId>,
     report_at: u64,
+    /// The last entry that was reported to differ.
+    disputed: Option<Place>,
 }
 
 struct Question {
@@ -167,6 +169,31 @@ pub(super) fn shared_part(want: &Want, shared: Index) -> Option<Option<Want>> {
     (*want == want_from(from)).then(|| (from <= shared).then(part))
 }
 
+/// Ends the answer to a comparison before the first entry that this store keeps and may yet be able to read. The asker
+/// would take that for one which the lender lacks, and believe its own. Returns whether anything is left to send.
+pub(super) fn end_before_doubt(
+    store: &Store,
+    (group, want): (Group, &Want),
+    supply: &mut Supply,
+) -> bool {
+    let (id, first) = (group.id(), want.entries().start);
+    let Supply::Entries(entries) = supply else { return true };
+    if ![want_from(first), unshared_want_from(first)].contains(want)
+        || planted!("unread-entry-passes-for-lacking")
+    {
+        return true;
+    }
+    let is_unsettled = store.is_inspecting() || store.has_failed_reads();
+    let may_come_back = |index| {
+        (store.first_index(id)..=store.last_index(id)).contains(&index)
+            && (is_unsettled
+                || store.may_salvage(id, &Want::Entries { from: index, until: index + 1 }))
+    };
+    let doubted = (first..).zip(&*entries).position(|(at, it)| it.is_empty() && may_come_back(at));
+    entries.truncate(doubted.unwrap_or(usize::MAX));
+    doubted != Some(0)
+}
+
 /// Has the request start again once the entry has been compared.
 pub(crate) fn await_comparison(host: &mut Host, group: Group, index: Index, pending: Pending) {
     match host.disk.comparisons.waiting.len() < MOST_WAITING {
@@ -176,6 +203,12 @@ pub(crate) fn await_comparison(host: &mut Host, group: Group, index: Index, pend
 }
 
 impl Comparisons {
+    /// What the status says while the replicas differ in an entry that is being asked for.
+    pub fn dispute(&self, now: u64) -> Option<String> {
+        let (group, index) = self.disputed.filter(|_| now < self.report_at + LONGEST_WAIT_MS)?;
+        Some(format!("the replicas of shard {} differ in entry {index}; see its log", group.shard))
+    }
+
     pub(super) fn hear(
         &mut self,
         from: NodeId,
@@ -281,13 +314,14 @@ impl Comparisons {
         if !question.is_repeated || host.clock() < self.report_at {
             return;
         }
-        self.report_at = host.clock() + REPORT_EVERY_MS;
+        (self.report_at, self.disputed) = (host.clock() + REPORT_EVERY_MS, None);
         let own = own_print(host, (group, index));
         let differs =
             |prints: &[Option<Print>]| matches!(prints, [theirs @ Some(_), ..] if *theirs != own);
         let nodes = question.answers.iter().filter(|it| it.1.as_deref().is_some_and(differs));
         let nodes = Vec::from_iter(nodes.map(|it| *it.0));
         if !nodes.is_empty() {
+            self.disputed = Some((group, index));
             tracing::error!(
                 shard = group.shard,
                 index,

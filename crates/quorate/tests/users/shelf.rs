@@ -151,6 +151,33 @@ fn commands_give_the_outcome_of_an_approval_whose_pack_is_lost() {
     desk.exits(6, status, "NEEDS ATTENTION");
 }
 
+/// `cluster revive --fleet` makes such a node. It is the shard's preferred leader.
+#[test]
+fn a_node_that_lacks_the_shelf_leaves_the_lead_to_one_that_has_it() {
+    let desk = treasury("--nodes 3 --shards 1 --threads 1");
+    desk.write("large", [b'x'; 120_000]);
+    desk.write(
+        "shelf.toml",
+        format!("key_file = 'shelf.key'\n{}{}", directory("a"), directory("b")),
+    );
+    desk.ok("mkdir a b && quorate fleet shelf new-key --out shelf.key");
+    let preferred = desk.cluster().charter().roster().founding_replicas(0)[0];
+    for node in (0..3).filter(|it| *it != preferred) {
+        desk.ok(&format!(
+            "sed -i \"1i shelf_file = '../../../shelf.toml'\" net/nodes/{node}/node.toml"
+        ));
+    }
+    restart(&desk);
+    desk.ok(&format!("quorate fleet shelf order --window 2s {AS_FLEET}"));
+    let open = "quorate decision open treasury pay --approve -k alice.key -k bob.key --timeout 60s";
+    let id = desk.json(open)["id"].as_str().unwrap().to_owned();
+    work_until(&desk, || {
+        desk.ok(&format!("quorate decision show treasury {id} --timeout 60s"));
+        total(&desk, "quorate_shelf_fetches") > 0.0
+    });
+    desk.ok("quorate audit export treasury --allow-gaps --out export.jsonl --timeout 60s");
+}
+
 struct Server(Child);
 
 impl Drop for Server {

@@ -140,6 +140,17 @@ fn no_certificate_has_the_time_of_a_foreign_entry() {
     }
 }
 
+#[test]
+fn the_status_names_an_entry_that_differs() {
+    let (truth, mut voted) = (Voted::truth(true), Voted::new(true));
+    voted.spoil(&PAIRS[0], at_another_time);
+    voted.fleet.migrate();
+    voted.assert_no_other(&truth);
+    let reports = voted.fleet.aged.script.fleet(0).reports;
+    let notes = String::from_iter(reports.into_iter().flat_map(|it| it.held_back));
+    assert!(notes.contains(&format!("differ in entry {}", voted.voted_at)), "{notes}");
+}
+
 /// A majority reads a pack back. Here that may be the spoilt nodes alone, whichever leads.
 #[test]
 fn no_foreign_entry_moves_to_the_shelf_while_a_replica_has_the_true_one() {
@@ -247,6 +258,31 @@ fn a_closed_replica_believes_no_foreign_entry_beside_empty_disks() {
         assert!(aged.script.world.is_up(2), "{:?}", aged.script.world.machine(2).stopped);
         for node in spoilt {
             assert!(aged.script.world.replica(node, 0).is_none(), "node {node} has computed it");
+        }
+        voted.assert_no_other(&truth);
+    }
+}
+
+/// Its drive fails most reads, so an answer has some entries and gaps in the place of others.
+#[test]
+fn nor_if_the_lagging_replica_cannot_read_the_true_one_at_first() {
+    let (truth, spoilt) = (Voted::truth(true), [3, 4]);
+    for share in [0.7, 0.8, 0.9, 0.95, 0.98] {
+        let mut voted = closed_beside_a_lagging_replica(spoilt, without_the_vote);
+        let aged = &mut voted.fleet.aged;
+        [0, 1].into_iter().for_each(|node| aged.disk(node).wipe());
+        aged.script.start(&[2]);
+        aged.wait_for_the_scrubber();
+        aged.disk(2).fail_reads(".log", share);
+        aged.script.start(&[0, 1, 3, 4]);
+        aged.script.world.sleep(30_000);
+        aged.disk(2).fail_reads(".log", 0.0);
+        aged.script.world.sleep(30_000);
+        for node in spoilt {
+            assert!(
+                aged.script.world.replica(node, 0).is_none(),
+                "{share}: node {node} has computed it"
+            );
         }
         voted.assert_no_other(&truth);
     }

@@ -129,6 +129,7 @@ impl Store {
             rereading: None,
             is_vetting: false,
             awaits_audit: false,
+            is_tight: false,
             compactions: Default::default(),
             twins: Default::default(),
             rolls: Default::default(),

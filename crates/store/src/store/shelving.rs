@@ -26,13 +26,22 @@ impl Store {
         self.group(id)?.shelved
     }
 
+    /// While the disk is tight, [`Store::shelve`] also drops entries to which the checkpoints still refer.
+    pub fn set_tight(&mut self, is_tight: bool) {
+        self.is_tight = is_tight;
+    }
+
     /// The last entry that [`Store::shelve`] would drop if all up to `end` were elsewhere.
     pub fn shelvable_through(&self, id: GroupId, end: u64, before_time_ms: u64) -> Option<u64> {
         let group = self.group(id).filter(|_| self.is_whole(id) && !self.withholds(id))?;
         let cut = group.checkpoints.iter().rfind(|it| it.time_ms < before_time_ms)?;
         let is_elsewhere = |index| index < end || planted!("shelving-outruns-the-packs");
-        let may_go =
-            |index| is_elsewhere(index) && index < cut.oldest_needed_index.min(cut.index + 1);
+        // Once the oldest needed entry has gone, keeping the later ones would only fill the disk again.
+        let has_given_way = (1..group.first_index()).contains(&cut.oldest_needed_index);
+        let gives_way =
+            (self.is_tight || has_given_way) && !planted!("open-decision-fills-the-disk");
+        let is_spare = |index| index <= cut.index && (gives_way || index < cut.oldest_needed_index);
+        let may_go = |index| is_elsewhere(index) && is_spare(index);
         group.checkpoints.iter().map(|it| it.index).rfind(|index| may_go(*index))
     }
 

@@ -31,8 +31,13 @@ impl<'a> Mender<'a> {
     /// Succeeds only if every store now has a good copy.
     pub fn mend(&mut self, pack: PackRef) -> Result<(), Error> {
         let Self { shelf, shard, log, .. } = *self;
-        let Scrubbed { good, bad, mut unreadable, mut failures } = shelf.scrub(shard, pack);
+        let Scrubbed { good, mut bad, mut unreadable, mut failures } = shelf.scrub(shard, pack);
         self.tally.bytes += pack.size;
+        // A bucket with versioning would keep each of those puts.
+        let is_futile =
+            |name: &mut _| unreadable.contains_key(name) && shelf.is_futile(*name, &pack);
+        let futile = Vec::from_iter(bad.extract_if(.., is_futile));
+        failures.extend(futile.iter().filter_map(|name| unreadable.remove(name)));
         let Some(first_bad) = bad.first() else { return failures.pop().map_or(Ok(()), Err) };
         if !self.may_write {
             return Err(Error::NotKept(*first_bad));
@@ -49,7 +54,11 @@ impl<'a> Mender<'a> {
         for name in bad {
             tracing::warn!(shard, store = %name, first = pack.first, "putting a pack on the shelf again");
             let put = shelf.put_in(name, shard, &good);
-            match put.and_then(|()| shelf.read_back_from(name, shard, &good)) {
+            let checked = put.and_then(|()| shelf.read_back_from(name, shard, &good));
+            if let Err(Error::Unreadable(..)) = checked {
+                shelf.note_futile_put(name, &pack);
+            }
+            match checked {
                 Ok(()) => self.tally.mended += 1,
                 Err(why) => {
                     tracing::warn!(shard, error = %why, "the copy is not mended");

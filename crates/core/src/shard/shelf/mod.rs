@@ -6,7 +6,8 @@
 //!    same bytes in every store (`work`). The leader then logs [`Shelved`](quorate_shard::state::Shelved).
 //! 3. A replica drops those entries once a checkpoint on its own disk lists the pack, and the window has passed.
 //!    So no crash or rollback leaves a disk that lacks entries and does not know where they are.
-//!    It first reads those packs from every store once more (`looks`).
+//!    It first reads those packs from every store once more (`looks`). An open decision keeps its entries, and so all
+//!    later ones, for as long as the disk has room.
 //! 4. A request that needs such an entry waits here for it, and is then run again (`reads`).
 //! 5. The leader keeps reading the packs, and mends a bad copy (`scrub`).
 //! 6. A damaged entry that no peer has is taken from its pack (`loans`).
@@ -40,6 +41,9 @@ use std::sync::Arc;
 
 /// How long a failure is shown in the node's status. Whatever failed is tried again sooner than this.
 const TROUBLE_SHOWN_MS: u64 = 15_000;
+/// How long a copy is left alone that stayed unreadable when it was put again. That doubles while the fault lasts.
+const SHORTEST_PUT_REST_MS: u64 = 10_000;
+const LONGEST_PUT_REST_MS: u64 = 3_600_000;
 
 /// What the node has and knows of the shelf.
 #[derive(Default)]
@@ -50,6 +54,8 @@ pub(crate) struct NodeShelf {
     packing_jobs: usize,
     looking_jobs: usize,
     scrub_turns: scrub::Turns,
+    retries_puts_at: u64,
+    put_rest_ms: u64,
     readers: reads::Readers,
     /// The last failure, and when it came.
     trouble: Option<(String, u64)>,
@@ -126,7 +132,14 @@ impl Host {
 
     /// Call this at each tick, before the shards have theirs.
     pub fn tend_shelf(&mut self) {
+        self.disk.store.set_tight(self.disk.is_tight);
         self.shelf.scrub_turns.tick();
+        if self.clock() >= self.shelf.retries_puts_at {
+            let lasts = self.shelf.shelf.as_ref().is_some_and(|it| it.forget_futile_puts());
+            let rest_ms = if lasts { 2 * self.shelf.put_rest_ms } else { 0 };
+            self.shelf.put_rest_ms = rest_ms.clamp(SHORTEST_PUT_REST_MS, LONGEST_PUT_REST_MS);
+            self.shelf.retries_puts_at = self.clock() + self.shelf.put_rest_ms;
+        }
         reads::tick(self);
     }
 
@@ -245,7 +258,9 @@ pub(crate) fn finish_shelf_job(host: &mut Host, shards: &mut Shards, done: Shelf
         work::Outcome::LentToPeer(peer, lent) => {
             shard.into_iter().for_each(|it| it.finish_loan_to(host, peer, lent.clone()))
         }
-        work::Outcome::Fetched { reader, may_go_on } => reads::finish(host, reader, may_go_on),
+        work::Outcome::Fetched { reader, index, may_go_on } => {
+            reads::finish(host, reader, (group, index), may_go_on)
+        }
     }
 }
 

@@ -50,7 +50,6 @@ impl Host {
             }),
             shards.iter().find_map(|(id, it)| it.shelf.scrubber.trouble(*id)),
             self.overrun(shards, false),
-            self.overrun(shards, true).filter(|_| self.disk.is_tight),
         ];
         let notes = Vec::from_iter(notes.into_iter().flatten());
         (!notes.is_empty()).then(|| ShelfTerms::NOTE.to_owned() + &notes.join(", and "))
@@ -58,12 +57,12 @@ impl Host {
 
     /// Names a log that an open decision keeps on a disk which still has room for it.
     pub fn log_kept_for_a_decision(&self, shards: &Shards) -> Option<String> {
-        self.overrun(shards, true).filter(|_| !self.disk.is_tight)
+        self.overrun(shards, true)
     }
 
     fn overrun(&self, shards: &Shards, is_needed: bool) -> Option<String> {
         // A disk that is nearly full may not last that long.
-        let patience_ms = if is_needed && self.disk.is_tight { 0 } else { SHOWN_AFTER_MS };
+        let patience_ms = if self.disk.is_tight { 0 } else { SHOWN_AFTER_MS };
         let is_it =
             |it: Overrun| it.is_needed == is_needed && self.clock() >= it.since + patience_ms;
         let (shard, _) = shards.iter().find(|(_, it)| it.shelf.overrun.is_some_and(is_it))?;

@@ -21,6 +21,8 @@ use std::sync::Arc;
 const MOST_FETCHES: usize = 64;
 /// How long the stores' word that they lack something is believed.
 const LOSS_BELIEVED_MS: u64 = 5000;
+/// How long the stores are not asked again for an entry that they have failed to give.
+const FAILURE_BELIEVED_MS: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct Readers {
@@ -28,6 +30,8 @@ pub(super) struct Readers {
     /// fetch goes on.
     waiting: BTreeMap<u64, Option<Pending>>,
     forgets_at: u64,
+    /// The entries whose fetch has lately failed, and until when each rests.
+    failed: BTreeMap<(Group, Index), u64>,
     halts: Halts,
 }
 
@@ -87,7 +91,8 @@ pub(crate) fn await_entry(
     let (readers, shelf) = (&mut host.shelf.readers, host.shelf.shelf.clone());
     let has_room =
         readers.waiting.len() < MOST_FETCHES && host.now.monotonic_ms < pending.caller.until;
-    let Some(shelf) = shelf.filter(|_| has_room) else {
+    let rests = readers.failed.contains_key(&(group, index));
+    let Some(shelf) = shelf.filter(|_| has_room && !rests) else {
         return host.reply(pending.caller, Err(Unknown::Busy.into()));
     };
     host.shelf.counts.fetches += 1;
@@ -98,7 +103,10 @@ pub(crate) fn await_entry(
     host.io.outbox.output.jobs.push(Job::of_shelf(Lane::ShelfRead, job));
 }
 
-pub(super) fn finish(host: &mut Host, reader: u64, may_go_on: bool) {
+pub(super) fn finish(host: &mut Host, reader: u64, entry: (Group, Index), may_go_on: bool) {
+    if !may_go_on {
+        host.shelf.readers.failed.insert(entry, host.clock() + FAILURE_BELIEVED_MS);
+    }
     match host.shelf.readers.waiting.remove(&reader).flatten() {
         Some(pending) if may_go_on => host.io.returned.push(pending.into()),
         Some(pending) => host.reply(pending.caller, Err(Unknown::Busy.into())),
@@ -113,6 +121,7 @@ pub(super) fn tick(host: &mut Host) {
         readers.forgets_at = now + LOSS_BELIEVED_MS;
         host.shelf.shelf.iter().for_each(|shelf| shelf.forget_losses());
     }
+    readers.failed.retain(|_, until| now < *until);
     let late =
         readers.waiting.values_mut().filter_map(|it| it.take_if(|it| it.caller.until <= now));
     for pending in Vec::from_iter(late) {

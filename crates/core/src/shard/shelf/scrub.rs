@@ -14,6 +14,7 @@ use quorate_protocol::ShardId;
 use quorate_shelf::{Error, List, PackRef, Shelf};
 use rand::Rng;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// A pass over all packs is meant to take this many windows.
 const WINDOWS_PER_PASS: u64 = 4;
@@ -24,6 +25,8 @@ const MOST_BYTES_PER_S: u64 = 32 << 20;
 const RETRY_MS: u64 = 5000;
 /// How often a node glances at one old pack, so that an emptied store is noticed before any scrubber is due.
 const GLANCE_MS: u64 = 10_000;
+/// A glance waits only so long for a label, so that the status soon names a store that hangs.
+const GLANCE_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Scrubber {
@@ -145,6 +148,10 @@ impl Scrubber {
                 true => self.missing.remove(&first),
                 false => self.missing.insert(first),
             };
+            // A store that has this one again may have the others too.
+            if is_everywhere && step.task.is_out_of_turn {
+                self.rereads_at = now;
+            }
         }
         // A pass that is to lower the flag may leave out no pack.
         if !(step.task.is_out_of_turn || has_failed && self.is_hurrying()) {
@@ -154,7 +161,7 @@ impl Scrubber {
         if has_mended || self.is_flagged && !was_flagged {
             self.hurries_for = self.packs + 1;
         }
-        if has_failed {
+        if has_failed || step.task.lowers_flag && self.may_lower_flag() {
             self.due_at = self.due_at.min(now + RETRY_MS);
         } else if self.is_hurrying() || self.may_lower_flag() {
             self.due_at = now;
@@ -246,6 +253,7 @@ pub(super) fn glance(
     list: &List,
     from: Index,
 ) -> Result<Glance, Error> {
+    shelf.check_labels_within(GLANCE_PATIENCE)?;
     let missing = match shelf.find(shard, list, from) {
         Ok(Some(pack)) if !shelf.is_everywhere(shard, &pack)? => Some(pack.first),
         Err(Error::Lost(pack)) => Some(pack.first),
@@ -285,6 +293,58 @@ pub(super) fn step(mender: &mut Mender, list: &List, task: Task) -> (Step, Optio
     let is_flagged = lowered.and_then(|()| is_flagged(shelf, shard));
     step.is_flagged = is_flagged.as_ref().ok().copied();
     (step, mended.err().or(is_flagged.err()))
+}
+
+#[test]
+fn a_glance_does_not_wait_long_for_a_store_that_hangs() {
+    use bytes::Bytes;
+    use std::{io, ops::Range, sync::Arc};
+
+    struct Hanging;
+    impl quorate_shelf::Objects for Hanging {
+        fn put(&self, _: &str, _: Bytes, _: Duration) -> io::Result<()> {
+            unreachable!("a glance only reads")
+        }
+
+        fn get(&self, _: &str, _: Range<u64>, patience: Duration) -> io::Result<Option<Bytes>> {
+            assert!(patience < Duration::from_millis(GLANCE_MS));
+            Err(io::ErrorKind::TimedOut.into())
+        }
+
+        fn delete(&self, _: &str, _: Duration) -> io::Result<()> {
+            unreachable!("a glance only reads")
+        }
+    }
+    let stores =
+        [("a".parse().unwrap(), Arc::new(Hanging) as Arc<dyn quorate_shelf::Objects>)].into();
+    let key = quorate_shelf::Key::new(&[7; 32]);
+    let shelf = Shelf::new(quorate_crypto::Hash::ZERO, key, stores, Default::default());
+    assert!(glance(&shelf, 0, &List::default(), 1).is_err());
+}
+
+#[test]
+fn once_a_missing_pack_is_back_the_next_is_read_at_once() {
+    let mut scrubber =
+        Scrubber { missing: [1, 5].into(), rereads_at: RETRY_MS, ..Scrubber::default() };
+    let task = Task { from: 1, is_out_of_turn: true, lowers_flag: false };
+    scrubber.finish(
+        10,
+        &Step { task, next: 5, found: Some((1, true)), is_flagged: Some(true) },
+        false,
+    );
+    assert_eq!(scrubber.rereads_at, 10);
+}
+
+#[test]
+fn a_flag_that_stays_raised_is_not_lowered_again_at_once() {
+    let mut scrubber = Scrubber { is_flagged: true, due_at: LONGEST_GAP_MS, ..Scrubber::default() };
+    let task = Task { from: 1, is_out_of_turn: false, lowers_flag: true };
+    scrubber.finish(
+        0,
+        &Step { task, next: 5, found: Some((1, true)), is_flagged: Some(true) },
+        false,
+    );
+    assert_eq!(scrubber.due_at, RETRY_MS);
 }
 
 #[test]

@@ -49,7 +49,7 @@ pub(super) enum Outcome {
     Confirmed(Index),
     Lent(Vec<(Want, Supply)>),
     LentToPeer(NodeId, Vec<(Want, Supply)>),
-    Fetched { reader: u64, may_go_on: bool },
+    Fetched { reader: u64, index: Index, may_go_on: bool },
 }
 
 impl ShelfJob {
@@ -63,7 +63,7 @@ impl ShelfJob {
                 let made = entries.map(|entries| shelf.pack(&list, ask.first, &entries));
                 let stored = made.map(|pack| match ask.is_read_back {
                     true => shelf.read_back(group.shard, &pack).map(|()| pack.reference),
-                    false => shelf.put(group.shard, &pack).map(|()| pack.reference),
+                    false => shelf.put_unless_futile(group.shard, &pack).map(|()| pack.reference),
                 });
                 let pack = stored.as_ref().and_then(|it| it.as_ref().ok().copied());
                 (Outcome::Packed { asker, ask, pack }, stored.and_then(Result::err))
@@ -100,7 +100,7 @@ impl ShelfJob {
             Work::Fetch { reader, index } => {
                 let failure = shelf.fetch(group.shard, &list, index).err();
                 let may_go_on = matches!(failure, None | Some(Error::Lost(_)));
-                (Outcome::Fetched { reader, may_go_on }, failure)
+                (Outcome::Fetched { reader, index, may_go_on }, failure)
             }
         };
         ShelfDone { group, instance, failure, outcome }

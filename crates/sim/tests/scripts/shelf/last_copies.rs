@@ -1,12 +1,14 @@
 //! Damage costs only what is damaged, and no copy goes before the others have been seen.
 
 use super::{SHELVED_MS, WINDOW_MS, ordered, shelved};
+use crate::items::Item;
 use crate::lost_entries::spoil_approval;
 use crate::script::Script;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::*;
-use quorate_sim::{Lane, Stores, operator};
+use quorate_sim::{Lane, Scenario, Stores, operator};
 use quorate_store::{Disk, Options, Scrub, SimDisk, Store};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -280,4 +282,98 @@ fn so_does_one_that_has_lost_a_whole_segment() {
 fn so_does_one_that_has_lost_the_checksums_too() {
     assert!(return_without(&["log", "twin"], 0).is_mended(2));
     assert!(return_without(&["log", "twin"], 2 * SHELVED_MS).is_mended(2));
+}
+
+/// Node 2 is down for so long, and loses every checkpoint. Its peers keep none of those any more.
+fn return_without_checkpoints(down_ms: u64) -> (Script, Item) {
+    let (mut script, old) = shelved(3);
+    script.add_history(0, 3);
+    script.world.sleep(2000);
+    script.cut_power(&[2]);
+    script.add_history(0, 3);
+    script.world.sleep(down_ms);
+    smash_checkpoints(&mut script, 2);
+    (script, old)
+}
+
+fn smash_checkpoints(script: &mut Script, node: NodeId) {
+    let disk = script.world.machine(node).disk.clone();
+    let is_checkpoint = |path: &str| path.starts_with("log/") && path.ends_with(".checkpoint");
+    for (path, size) in disk.files().into_iter().filter(|(path, _)| is_checkpoint(path)) {
+        let file = disk.open(&path).unwrap();
+        file.write_at(size / 2, b"smashed").and_then(|()| file.sync()).unwrap();
+    }
+}
+
+#[test]
+fn a_replica_whose_checkpoints_are_all_damaged_is_copied_anew_once_its_shard_has_gone_on() {
+    for (down_ms, cuts_power) in [(WINDOW_MS, false), (SHELVED_MS, false), (SHELVED_MS, true)] {
+        let (mut script, old) = return_without_checkpoints(down_ms);
+        if cuts_power {
+            script.restart(&[0, 1]);
+        }
+        script.start(&[2]);
+        script.await_that("it is mended", |it| (0..3).all(|node| it.is_mended(node)));
+        for node in [0, 1] {
+            script.replace_disk(node);
+            script.await_standing(node, None);
+        }
+        assert_eq!(script.certify(2, &old), Ok(Outcome::Approved));
+        assert!(!script.gaps(0).iter().any(|it| it.cause == GapCause::Loss));
+    }
+}
+
+/// Its archive may be the only good one.
+#[test]
+fn it_keeps_its_log_while_no_peer_has_a_whole_history() {
+    let (mut script, _) = return_without_checkpoints(SHELVED_MS);
+    let last = script.stored(2).last_index(0);
+    script.cut_power(&[0, 1]);
+    script.set_stores_down([true, true]);
+    for node in [0, 1] {
+        let disk = script.world.machine(node).disk.clone();
+        let archive = disk.files().into_iter().filter(|(path, _)| path.ends_with(".archive"));
+        archive.for_each(|(path, _)| disk.remove(&path).unwrap());
+        disk.sync_dir("log").unwrap();
+    }
+    script.start(&[0, 1, 2]);
+    script.world.sleep(60_000);
+    assert_eq!(script.stored(2).last_index(0), last);
+}
+
+/// A minority goes down in turn, and loses its checkpoints or its disks. The power may then fail.
+#[test]
+fn nothing_is_lost_however_many_replicas_lose_their_checkpoints() {
+    for seed in 0..24 {
+        let (mut rng, count) = (SmallRng::seed_from_u64(seed), [3, 5, 5][seed as usize % 3]);
+        let mut scenario = Scenario::calm(count, count, 1);
+        (scenario.tuning.checkpoint_ms, scenario.tuning.segment_bytes) = (1000, 64 << 10);
+        let mut script = Script::seeded(scenario, seed);
+        script.order(0, Stores::order(0, WINDOW_MS)).unwrap();
+        let mut all = script.others(&[]);
+        all.shuffle(&mut rng);
+        let (struck, sound) = all.split_at(count as usize / 2);
+        let mut items = vec![script.approved(sound[0])];
+        script.world.sleep(SHELVED_MS);
+        for (nth, &node) in struck.iter().enumerate() {
+            items.push(script.approved(sound[0]));
+            script.cut_power(&[node]);
+            match nth > 0 && rng.random_bool(0.3) {
+                true => script.world.machine(node).disk.wipe(),
+                false => smash_checkpoints(&mut script, node),
+            }
+            items.push(script.approved(sound[0]));
+            script.world.sleep(rng.random_range(0..SHELVED_MS));
+        }
+        script.start(struck);
+        if rng.random_bool(0.5) {
+            script.world.sleep(rng.random_range(0..4000));
+            script.restart(&all);
+        }
+        script.world.sleep(60_000);
+        assert!(all.iter().all(|node| script.is_mended(*node)), "seed {seed}");
+        for item in &items {
+            assert_eq!(script.certify(struck[0], item), Ok(Outcome::Approved), "seed {seed}");
+        }
+    }
 }

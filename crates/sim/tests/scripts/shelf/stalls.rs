@@ -2,10 +2,11 @@
 
 use super::{SHELVED_MS, WINDOW_MS};
 use crate::script::Script;
-use quorate_protocol::NodeId;
-use quorate_protocol::fleet::Order;
-use quorate_sim::{Lane, Scenario, Stores};
-use quorate_store::{Options, Store};
+use quorate_protocol::fleet::{Order, ShelfTerms};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Choice, NodeId, Request};
+use quorate_sim::{Backup, Lane, Scenario, Stores};
+use quorate_store::{Disk, Options, Store};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -133,25 +134,131 @@ fn the_status_names_a_log_that_an_open_decision_keeps_past_the_window() {
     assert!(notes(&mut script).contains("since a decision has long been open"));
     assert!(!script.has_history_at_risk());
     let used = script.used_bytes(leader);
+    // While the stores answer, a tight disk frees itself.
+    script.set_stores_down([true, true]);
     script.world.machine(leader).disk.set_capacity(used + 3 * MIB);
-    script.await_that("it needs attention", Script::has_history_at_risk);
+    script.await_that("it needs attention", |it| {
+        let notes = it.fleet(0).reports.into_iter().flat_map(|it| it.held_back);
+        notes
+            .filter(|it| it.starts_with(ShelfTerms::NOTE))
+            .any(|it| it.contains("far past the window"))
+    });
+    script.set_stores_down([false, false]);
 
-    script.insist(leader, open.vote(quorate_protocol::Choice::Approve)).unwrap();
+    script.insist(leader, open.vote(Choice::Approve)).unwrap();
     script.await_that("the log is dropped", |it| notes(it).is_empty());
     script.world.sleep(SHELVED_MS);
     assert!(script.used_bytes(leader) < used / 2);
 }
 
 #[test]
-#[should_panic(expected = "open bug Z40")]
-fn disks_are_freed_beside_a_decision_that_stays_open() {
-    let (mut script, [leader, ..]) = three_nodes(None);
+fn tight_disks_are_freed_beside_a_decision_that_stays_open() {
+    let (mut script, all @ [leader, ..]) = three_nodes(None);
+    all.into_iter().for_each(|node| script.world.machine(node).disk.set_capacity(6 * MIB));
     script.order(leader, Stores::order(0, WINDOW_MS)).unwrap();
-    script.open(leader, 1_000_000);
+    let open = script.open(leader, 1_000_000);
     work(&mut script, leader, 30);
     script.world.sleep(2 * SHELVED_MS);
     let used = script.used_bytes(leader);
-    assert!(used < 2 * MIB, "open bug Z40: the leader keeps {used} bytes");
+    assert!(used < 2 * MIB, "the leader keeps {used} bytes");
+
+    let backup = Backup::take(&mut script.world, 0).unwrap();
+    crate::backups::restore(&mut script, backup);
+    script.start(&all);
+    assert!(script.certify(leader, &open).is_ok());
+}
+
+/// Each disk would hold a third of the work. Only the decision's payload and certificate then need a store.
+#[test]
+fn no_disk_fills_beside_a_decision_that_stays_open() {
+    let (mut script, all @ [leader, follower, _]) = three_nodes(None);
+    all.into_iter().for_each(|node| script.world.machine(node).disk.set_capacity(8 * MIB));
+    script.order(leader, Stores::order(0, WINDOW_MS)).unwrap();
+    let open = script.open(leader, 1_000_000);
+    work(&mut script, leader, 180);
+    script.world.sleep(2 * SHELVED_MS);
+    let used = all.map(|node| script.used_bytes(node));
+    assert!(used.iter().all(|it| *it < 2 * MIB), "{used:?}");
+    assert_eq!(notes(&mut script), "");
+
+    script.replace_disk(follower);
+    script.await_standing(follower, None);
+    script.restart_in_turn();
+    assert_eq!(script.certify(leader, &open), Ok(Outcome::Open));
+    script.restart_in_turn();
+    script.set_stores_down([true, true]);
+    script.insist(leader, open.vote(Choice::Approve)).unwrap();
+    assert_eq!(script.outcome(leader, &open), Ok(Outcome::Approved));
+    script.set_stores_down([false, false]);
+    assert_eq!(script.certify(leader, &open), Ok(Outcome::Approved));
+}
+
+/// The retention passes all that was archived meanwhile, and every pack that may go is deleted.
+#[test]
+fn no_prune_takes_the_pack_of_a_decision_that_stays_open() {
+    let (mut script, all @ [leader, ..]) = three_nodes(Some(80_000));
+    all.into_iter().for_each(|node| script.world.machine(node).disk.set_capacity(8 * MIB));
+    script.order(leader, Stores::order(0, WINDOW_MS)).unwrap();
+    work(&mut script, leader, 15);
+    let open = script.open(leader, 1_000_000);
+    work(&mut script, leader, 180);
+    assert!(script.world.stores.prune(&script.world) > 0);
+    script.restart_in_turn();
+    script.insist(leader, open.vote(Choice::Approve)).unwrap();
+    assert_eq!(script.certify(leader, &open), Ok(Outcome::Approved));
+}
+
+#[test]
+fn stores_that_fail_are_asked_for_an_entry_once_a_second() {
+    let (mut script, old) = super::shelved(3);
+    script.set_stores_down([true, true]);
+    let began = script.world.now();
+    (0..100).for_each(|_| assert!(script.certify_once(&old).is_err()));
+    let seconds = (script.world.now() - began) / 1000;
+    let fetches: u64 = (0..3).map(|node| script.world.metrics(node).unwrap().shelf_fetches).sum();
+    assert!(fetches <= seconds + 1 && seconds < 50, "{fetches} in {seconds} s");
+}
+
+/// The same vote is damaged on every node before it is packed.
+#[test]
+#[should_panic(expected = "open bug K75")]
+fn disks_are_freed_after_an_entry_is_lost() {
+    let (mut script, all @ [leader, ..]) = three_nodes(None);
+    let item = script.approved(leader);
+    work(&mut script, leader, 10);
+    all.into_iter().for_each(|node| crate::lost_entries::spoil_approval(&mut script, node, &item));
+    script.restart_in_turn();
+    script.order(leader, Stores::order(0, WINDOW_MS)).unwrap();
+    work(&mut script, leader, 30);
+    script.world.sleep(2 * SHELVED_MS);
+    let used = script.used_bytes(leader);
+    assert!(used < 2 * MIB, "open bug K75: the leader keeps {used} bytes");
+}
+
+/// The packs have every entry that the lost records were made of, but no longer the log's first.
+#[test]
+#[should_panic(expected = "open bug K9")]
+fn an_archive_with_no_good_copy_is_computed_again_after_a_prune() {
+    let (mut script, all @ [leader, ..]) = three_nodes(Some(400_000));
+    script.order(leader, Stores::order(0, WINDOW_MS)).unwrap();
+    script.approved(leader);
+    script.world.sleep(700_000);
+    assert!(script.world.stores.prune(&script.world) > 0);
+    let item = script.approved(leader);
+    script.world.sleep(60_000);
+    script.cut_power(&all);
+    for node in all {
+        let disk = script.world.machine(node).disk.clone();
+        let archive = disk.files().into_iter().filter(|(path, _)| path.ends_with(".archive"));
+        archive.for_each(|(path, _)| disk.remove(&path).unwrap());
+        disk.sync_dir("log").unwrap();
+    }
+    script.start(&all);
+    script.world.sleep(100_000);
+    let (committee, id) = (script.name, item.id);
+    let request = Request::Certificate { committee, id, generation_id: None, times: false };
+    let is_given = (0..5).any(|_| script.world.call(leader, request.clone()).is_ok());
+    assert!(is_given, "open bug K9: the outcome is not computed again");
 }
 
 #[test]

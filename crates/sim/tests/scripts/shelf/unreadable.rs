@@ -3,6 +3,7 @@
 use super::{SHELVED_MS, WINDOW_MS, ordered};
 use crate::script::Script;
 use quorate_sim::Stores;
+use std::sync::atomic::Ordering::Relaxed;
 
 const LONG_WINDOW_MS: u64 = 86_400_000;
 
@@ -70,4 +71,20 @@ fn an_unreadable_flag_is_put_again() {
     store.unreadable().insert(flag);
     script.await_that("it is put again", |_| store.unreadable().is_empty());
     script.await_that("all is well", |it| !it.has_history_at_risk());
+}
+
+#[test]
+fn a_store_that_denies_every_pack_gets_few_puts_and_is_soon_trusted_again() {
+    let mut script = with_packs();
+    let store = script.world.stores.both[0].clone();
+    let before = store.puts.load(Relaxed);
+    store.denies_packs.store(true, Relaxed);
+    script.add_history(0, 1);
+    script.world.sleep(1_200_000);
+    let puts = store.puts.load(Relaxed) - before;
+    // Three old packs, each with the flag, and the new one from each follower, after each of eight rests.
+    assert!(puts <= 80 && script.has_history_at_risk(), "{puts} puts");
+    store.denies_packs.store(false, Relaxed);
+    script.world.sleep(30_000);
+    assert!(!script.has_history_at_risk());
 }
