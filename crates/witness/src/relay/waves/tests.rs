@@ -161,6 +161,7 @@ fn another_try_keeps_its_name_and_its_answers_unless_they_go_stale() {
         relay.launch(ask);
         relay.advance(0);
         relay.hear(1);
+        relay.advance(1);
         assert_eq!(relay.advance(relay.peers.backoff(0)).contains(&1), is_fresh);
         assert_eq!(relay.handed[0].1.name != relay.handed[1].1.name, is_fresh);
     }
@@ -177,4 +178,17 @@ fn an_outsider_tries_each_node_as_its_entrance() {
         asked.into_iter().for_each(|node| relay.hear(node));
     }
     assert_eq!(relay.waves.tally(wave).answered.len(), 3);
+}
+
+/// Y299. The next try would count that node as heard, and never ask it directly.
+#[test]
+fn a_roll_call_shows_the_answers_that_come_in_with_its_deadline() {
+    let mut relay = Relay::new();
+    let wave = relay.launch(Ask::Roll([0].into()));
+    relay.advance(0);
+    relay.hear(1);
+    let position = relay.overlay().position(1).unwrap();
+    assert_eq!(relay.advance(10_000), [].into());
+    assert!(relay.waves.tally(wave).answered.contains(position));
+    assert_eq!(relay.advance(10_001), [1, 2].into());
 }
