@@ -259,8 +259,8 @@ The aim was no wrong answer, and the run missed it: three seeds showed one bug t
 | None | Product, a wrong answer | Reading that code showed the same hole in a closed replica, which computes a lost checkpoint again. No seed draws that | Mended in `93db7d28`. `comparisons::nor_does_a_replica…` fails without the cure. [The reasons](../storage/comparing-old-entries.md#the-decisions-within-it) |
 | 2000102166 | Product, a copy that is never dropped | A shard lost three disks of five, and with them a move that had added two learners. Each learner takes the other's polls for a sign that it is needed, so neither asks to leave. Both nodes are ready. The judge noticed only because the audit of such a copy never ends, as in the next row | Open as V32, with `strays::two_learners…`, which also shows the way round. 0.9.0 counts polls in the same way |
 | 2000103027 | Product, an audit that never ends | A former learner rightly kept its copy, since the voters had lost that history. The audit reads only applied entries, and with no leader the copy never applies its last one. So `log/unvetted` stays. The judge's message says that a segment is withheld, but none is, and the node is ready | Mended since, as [V33](../storage/bugs/v33-an-audit-never-ends.md) |
-| 2000102013 | Judge, and a needless look by the product | No roll was missing. A node crashed just after a rollover, and the segment before had been deleted. Recovery tried the next older one, from before a leap in the numbers, found that it did not lead to the new head, and had it inspected. The node was `damaged` for under 20 ms, and nothing needed repair | Not mended. The seed passes if the judge looks again after 160 ms. We did not keep that, since a repair in that time could hide a missing roll |
-| 2000105842 | Judge | "Founded again". A restore lost a committee, and its founding was rightly refused as `interrupted`. Its saved chain was then proved, by a request that timed out at the gate. The founding was sent again, and was answered as any retry is | Not mended. The judge should forget that a founding was absent once a proof of its chain has been sent |
+| 2000102013 | Judge, and a needless look by the product | No roll was missing. A node crashed just after a rollover, and the segment before had been deleted. Recovery tried the next older one, from before a leap in the numbers, found that it did not lead to the new head, and had it inspected. The node was `damaged` for under 20 ms, and nothing needed repair | Mended since in the product, as [Y322](../storage/bugs/y322-recovery-stepped-back-over-a-deleted-segment.md). The judge could have looked again after 160 ms, but a repair in that time could hide a missing roll |
+| 2000105842 | Judge | "Founded again". A restore lost a committee, and its founding was rightly refused as `interrupted`. Its saved chain was then proved, by a request that timed out at the gate. The founding was sent again, and was answered as any retry is | [Mended since](#the-sweeps-of-0110) |
 | 2000106200 | Judge | As in [the deferral after two restores](#a-deferral-after-two-restores) | It passes with that mend, which `c86d8647` lacks |
 | 2000108428 | Judge, traced in part | A lock of 2 s opened 5.2 s after its proposal was sent, where 4.4 s are allowed at any distance. The zones were up to 200 ms apart and a sync took 50 ms, so the approval alone was answered after 1.2 s. Without the flood beside it, it takes 5.0 s. We did not print the slices of its clock | Not mended. As [above](#a-late-lock-over-distant-zones), the judge should allow for the distance |
 
@@ -270,7 +270,27 @@ In 2000108428, two nodes that had been removed from the fleet still took their f
 
 | Seed | Whose fault | Cause | What became of it |
 |---|---|---|---|
-| 2000152973 | Judge | "Founded again", though it ran once. A founding with no stamp was logged at 3.59 s, just before the shard's level rose, and on a shard that knew of no loss. A read at 3.74 s missed it, since it was not yet witnessed. The judge allows that only in generation 0, and this shard's number had risen when all its replicas restarted | Not mended. The judge should ask whether the generation follows a loss, and not whether its number is 0 |
+| 2000152973 | Judge | "Founded again", though it ran once. A founding with no stamp was logged at 3.59 s, just before the shard's level rose, and on a shard that knew of no loss. A read at 3.74 s missed it, since it was not yet witnessed. The judge allows that only in generation 0, and this shard's number had risen when all its replicas restarted | [Mended since](#the-sweeps-of-0110) |
+
+## The sweeps of 0.11.0
+
+Of the 22,000 fresh seeds from 2100000000 at `72d05515`, six failed. One was a wrong answer, and none lost data. The first four pass at that commit with their cures.
+
+| Seed | Whose fault | Cause | What became of it |
+|---|---|---|---|
+| 2100006633 | Product, a wrong answer | Just after a short retention was raised, a request that never ran read `past_retention` | Mended, as [Y320](../rules/bugs/y320-a-raised-retention-forgot-what-never-ran.md) |
+| 2100012015 | Product | Recovery stepped back over a deleted segment, and reported damage on a sound disk | Mended, as [Y322](../storage/bugs/y322-recovery-stepped-back-over-a-deleted-segment.md) |
+| 2100002547 | Product | A sweep dropped answers that came in with its deadline, and did not ask those nodes again directly | Mended, as [Y299](../fleet/bugs/y299-a-sweep-by-everyone-took-over-ten-seconds.md) |
+| 2100006029 | Judge | "Founded again", though it ran once. One leader had raised its level and asked for a stamp. The next had yet to hear of that, and took the founding without one. The shard had restarted, and lost nothing | The judge is corrected, as below |
+| 2100021323 | Product | A lock of 2 s took 7.6 s across regions. Its slices lasted 0.6 to 1.1 s, and each counted for at most 375 ms | That is [Y193](two-late-locks-across-regions.md), whose cap has since been raised. We did not replay the seed with that |
+| 2100007782 | Product | A lock of 20 s was shut after 40 s while its leader kept crashing | By its message it is [Y194](two-late-locks-across-regions.md), which is open. We did not trace it |
+
+For 2100021323 we first blamed the judge, which allows nothing for distance, and gave it six more round trips. The seed still failed, so we printed the slices, and left the judge as it was.
+
+**The judge of foundings** objects if a read has missed a founding in some generation, and that generation then shows it. It now excuses two more cases, and in neither can the founding have run twice:
+
+- A founding with no stamp, in the generation that first acknowledges it, if the faults have never gone past the bounds of its shard. Only a loss can take a founding away. The judge used to ask for generation 0, but a mere restart raises that number too. Within the bounds, a founding that vanishes is a breach of P1, which the checker judges.
+- A committee whose true chain was sent as a proof since the last restore, and not refused. The proof brings it back, and its founding is then answered as any retry is. That was 2000105842.
 
 ## Three seeds of 0.4.0
 
