@@ -1,6 +1,6 @@
 # Y241: under a client of 0.10.0, overloaded nodes let decisions expire
 
-> If a host stole time from overloaded nodes, 10 to 20% of the decisions that they accepted from a Rust client of 0.10.0 expired. The overload lay in the client, behind its window, and the nodes now take a full window for a long wait. That ended the expiries in three real runs of four.
+> If a host stole time from overloaded nodes, 10 to 20% of the decisions that they accepted from a Rust client of 0.10.0 expired. The overload lay in the client, behind its window, and the nodes now take a full window for a long wait. That ended the expiries in four real runs of five.
 
 **Found by** a model that crossed the builds on real processes, to tell the client's part of [Y233](y233-votes-wait-longer-in-an-overload.md) from the nodes'.
 
@@ -78,8 +78,8 @@ The model is too hard on 0.10.0, whose real nodes finish about as many decisions
 
 | Stolen, and offered a second | Client | Nodes | Expired, % | A vote's p99, s | Approved, thousands |
 |---|---|---|---:|---:|---:|
-| 70%, 12,000 | 0.10.0 | Before | 2.3, 6.3, 21.7 | 4.0, 5.5, 27.8 | 81, 60, 64 |
-| | | After | 0, 3.7, 0 | 4.4, 19.3, 1.3 | 59, 35, 72 |
+| 70%, 12,000 | 0.10.0 | Before | 2.3, 6.3, 21.7, 8.3 | 4.0, 5.5, 27.8, 11.9 | 81, 60, 64, 118 |
+| | | After | 0, 3.7, 0, 0 | 4.4, 19.3, 1.3, 1.6 | 59, 35, 72, 87 |
 | | | 0.10.0 | 0, 0, 0 | 1.5, 2.2, 0.9 | 34, 48, 80 |
 | 30%, 16,000 | 0.10.0 | Before | 45.9 | 11.4 | 91 |
 | | | After | 0 | 2.1 | 126 |
@@ -95,7 +95,7 @@ The generators lagged by over a second in the second run of the first two rows, 
 
 Two calm loads, of 1,500 a second with 70% stolen and 4,000 with 30%, lost nothing before or after. Nodes of 0.10.0 refused 192 opens of the second.
 
-**What is left.** One run of four still let 3.7% expire. Its requests also met timeouts and a shard with no leader, and it was not traced. Votes [still wait longer](y233-votes-wait-longer-in-an-overload.md) than under 0.10.0.
+**What is left.** One run of five still let 3.7% expire. Its requests also met timeouts and a shard with no leader, and it was not traced. Votes [still wait longer](y233-votes-wait-longer-in-an-overload.md) than under 0.10.0.
 
 **Tests.** `an_overload_that_lies_in_the_client_is_seen_though_theft_explains_every_wait`, `no_vote_is_late_although_the_client_moves_from_node_to_node` and `a_surge_that_the_node_carries_is_taken_whole_from_such_a_client` in `windows.rs`. The first two fail without the fix. The tests of [K80](k80-stolen-time-sheds-a-calm-load.md) are unchanged.
 
