@@ -52,6 +52,20 @@ def test_a_feed_and_a_wait_read_again_after_a_late_answer(
         decision.wait()
 
 
+def test_a_wait_reads_again_after_late_reports_of_a_retired_key(
+    proxy, proxied, committee, alice, bob, overtaken, rotate
+):
+    decision = committee.open(b"pay", alice, no_reference=True)
+    decision.approve(alice)
+    decision.approve(bob)
+    rotate(remove=["bob"])
+    script(proxy, "/reports", lambda answer: time.sleep(OUTLASTS_A_PERMIT_S) or answer)
+    assert proxied.decision(decision.id).wait().outcome == "approved"
+    script(proxy, "/reports", overtaken, honest)
+    with pytest.raises(Held):
+        proxied.decision(decision.id).wait()
+
+
 def test_a_balancer_that_repeats_old_replies_hides_no_freeze(proxy, proxied, approved, rotate):
     saved, decision = {}, proxied.decision(approved.id)
 

@@ -152,7 +152,7 @@ impl Held {
     }
 
     /// What holds an approval that rests on these `keys`, which have left and are reported.
-    pub(crate) fn of_reports(captured: &Epoch, keys: BTreeSet<PublicKey>) -> Self {
+    pub fn of_reports(captured: &Epoch, keys: BTreeSet<PublicKey>) -> Self {
         let (name, whose) =
             (captured.committee(), list(keys.iter().map(|key| holder(key, [captured]))));
         Self {

@@ -54,6 +54,14 @@ pub fn retired<'a>(
     let may_have_any =
         certificate.outcome == Outcome::Approved && certificate.epoch.number() < live.number();
     let deeds = may_have_any.then(|| Deed::all_in(certificate)).into_iter().flatten();
+    retired_among(deeds, live)
+}
+
+/// As [`retired`], for an approval of which only the deeds are kept.
+pub fn retired_among(
+    deeds: impl Iterator<Item = (Deed, PublicKey)>,
+    live: &Epoch,
+) -> impl Iterator<Item = PublicKey> {
     deeds.filter(|(deed, key)| !deed.is_allowed(live, key) && !live.has_revoked(key)).map(|it| it.1)
 }
 

@@ -7,11 +7,13 @@ use crate::verified::read_error;
 use anyhow::{Context, Result, ensure};
 use quorate_client::guards::Hindsight;
 use quorate_client::{Committee, Held, Permit, Permits, VerifiedCertificate};
+use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, CommitteeView, Outcome, Revocation};
 use quorate_protocol::{
     Choice, Clearance, Epoch, Failure, Millis, Name, Payload, Reference, Refusal,
 };
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const USUAL_LIFE_MS: Millis = 24 * 60 * MINUTE_MS;
@@ -80,7 +82,7 @@ impl Session {
     pub async fn verdict(&self, certificate: &VerifiedCertificate) -> Result<Verdict> {
         let (view, permit) = self.live_now(certificate.epoch.committee()).await?;
         let pin = Committee::trusting(view.epoch.clone());
-        self.judge(certificate, view, permit, &pin).await
+        self.judge(certificate, view, permit, &pin, &mut BTreeSet::new()).await
     }
 
     /// As [`Self::verdict`], but it demands that choice and a node's attestation, and its permit is good.
@@ -90,6 +92,7 @@ impl Session {
         certificate.require_voters()?;
         let (mut permits, mut pin) =
             (Permits::default(), Committee::trusting(certificate.epoch.clone()));
+        let mut asked = BTreeSet::new();
         loop {
             let (view, permit) = match certificate.outcome {
                 Outcome::Approved => self.attested(committee).await?,
@@ -98,9 +101,9 @@ impl Session {
             self.client()?.reader().check_present(&certificate.receipt.key)?;
             // A long chain can outlast a permit, so the next try does not read it again.
             if pin.head() != view.epoch {
-                pin = Committee::trusting(view.epoch.clone());
+                (pin, asked) = (Committee::trusting(view.epoch.clone()), BTreeSet::new());
             }
-            let verdict = self.judge(certificate, view, permit, &pin).await?;
+            let verdict = self.judge(certificate, view, permit, &pin, &mut asked).await?;
             if permit.is_good() {
                 return Ok(verdict);
             }
@@ -115,6 +118,7 @@ impl Session {
         view: CommitteeView,
         permit: Permit,
         pin: &Committee,
+        asked: &mut BTreeSet<(Name, PublicKey)>,
     ) -> Result<Verdict> {
         let (mut clearance, mut held) = (None, None);
         if certificate.outcome == Outcome::Approved {
@@ -123,7 +127,7 @@ impl Session {
                 .check_activated(pin, captured.number(), captured.hash())
                 .await
                 .map_err(read_error)?;
-            reader.check_retired(pin, [certificate]).await.map_err(read_error)?;
+            reader.check_retired(pin, [certificate], asked).await.map_err(read_error)?;
             clearance = pin.clearance(certificate, Revocation::holds(view.revocation)?);
             held = pin.held(certificate, view.revocation);
         }

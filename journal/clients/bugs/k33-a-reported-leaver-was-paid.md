@@ -26,3 +26,5 @@ One member can hold what a leaver has signed and nobody has paid. He could alrea
 
 **Left.** The gate and the payers of earlier releases pay such an approval, and the service calls it `clear`. The read is not signed, so a balancer can hide the report. The executor does not read again for an approval that it had already checked.
 `the_service_holds_an_approval_by_a_key_that_was_reported_after_it_left` is expected to fail.
+
+A second tester found [three faults in this fix](y283-three-faults-in-the-read-of-reports.md).

@@ -184,6 +184,7 @@ impl Payer {
         let approvals = approvals.take(self.options.approvals_per_page.max(1).saturating_add(1));
         let approvals = Vec::from_iter(approvals.map(|(at, it)| (at, it.committee.clone())));
         let (mut permit, mut may_batch) = (permits.next(service).await?, true);
+        let mut asked = BTreeSet::new();
         loop {
             let (mut count, mut waits) = (length, BTreeMap::new());
             let all = approvals.iter().take(self.options.approvals_per_page.max(1));
@@ -210,7 +211,7 @@ impl Payer {
                     if read.as_ref().is_ok_and(|it| it.wait.is_none()) {
                         let left = self.in_hand[0].left.iter().flat_map(|it| &it.certificate);
                         let own = Vec::from_iter(left.filter(|it| it.epoch.committee() == name));
-                        read = reader.check_retired(committee, own).await.and(read);
+                        read = reader.check_retired(committee, own, &mut asked).await.and(read);
                     }
                     self.silent.extend(matches!(read, Err(Error::Failure(_))).then_some(name));
                     match read {
@@ -316,12 +317,12 @@ impl Payer {
         }
         match approval(reader, &committee, id).await? {
             Ok(certificate) => {
-                let mut permits = Permits::default();
+                let (mut permits, mut asked) = (Permits::default(), BTreeSet::new());
                 let wait = loop {
                     let permit = permits.next(&reader.service).await?;
                     let wait = self.refresh(reader, &committee, None, shard, bookmark).await?.wait;
                     if wait.is_none() {
-                        reader.check_retired(&committee, [&certificate]).await?;
+                        reader.check_retired(&committee, [&certificate], &mut asked).await?;
                     }
                     if permit.left_ms(reader.service.now()) > 0 {
                         break wait;

@@ -2,7 +2,7 @@
 
 use super::task::{Ask, Host};
 use crate::error::require;
-use crate::{Committee, Error, Held, Live, Reader, VerifiedCertificate};
+use crate::{Committee, Error, Held, Live, Permits, Reader, Service, VerifiedCertificate};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Certificate;
@@ -161,7 +161,7 @@ impl Reader<Host> {
 
     /// What a thaw must settle. Its epoch is verified, and the rest is the server's word.
     pub(super) async fn standing_reports(&self, of: &Committee) -> Result<Reports, Error> {
-        let reports = crate::Service::reports(&self.service, of.name()).await?;
+        let reports = self.service.reports(of.name()).await?;
         self.check_activated(of, reports.epoch.number(), reports.epoch.hash()).await?;
         Ok(reports)
     }
@@ -182,10 +182,19 @@ impl Reader<Host> {
         proof.require_voters()?;
         let roster = self.history_for(&proof.receipt).await?;
         let revocation = match proof.outcome {
-            Outcome::Approved => self.attested(of).await?.0.revocation,
+            Outcome::Approved => {
+                let (mut permits, mut asked) = (Permits::default(), Default::default());
+                loop {
+                    permits.next(&self.service).await?;
+                    let (live, permit) = self.attested(of).await?;
+                    self.check_retired(of, [&proof], &mut asked).await?;
+                    if permit.left_ms(self.service.now()) > 0 {
+                        break live.revocation;
+                    }
+                }
+            }
             _ => None,
         };
-        self.check_retired(of, [&proof]).await?;
         self.check_present(&proof.receipt.key)?;
         let clearance = of.clearance(&proof, Revocation::holds(revocation)?);
         let held = of.held(&proof, revocation);

@@ -110,7 +110,7 @@ impl Reader<Host> {
                 _ => Vec::new(),
             };
             let revocation = self.live(of).await?.revocation;
-            self.check_retired(of, [&certificate]).await?;
+            self.check_retired(of, [&certificate], &mut Default::default()).await?;
             let clearance = of.clearance(&certificate, revocation.is_some());
             let held = of.held(&certificate, revocation);
             let mut review =

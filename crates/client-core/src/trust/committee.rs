@@ -142,15 +142,21 @@ impl Committee {
 impl<S: Service> Reader<S> {
     /// Learns whether these approvals rest on a key that has left and is reported. One report then holds them.
     /// It reads nothing unless one of their keys has left, as of the pin's head.
+    ///
+    /// Call it between an attestation and the look at its permit. Keep `asked` from one try to the next, so that a
+    /// try which this read has made lapse is followed by one without it.
     pub async fn check_retired<'a>(
         &self,
         of: &Committee,
         approvals: impl IntoIterator<Item = &'a VerifiedCertificate>,
+        asked: &mut BTreeSet<(Name, PublicKey)>,
     ) -> Result<(), Error> {
         let (head, mut keys) = (of.head(), BTreeSet::new());
         approvals.into_iter().for_each(|it| keys.extend(retired(it, &head)));
-        if !keys.is_empty() {
-            let reports = self.service.reports(head.committee()).await?;
+        let name = head.committee();
+        if keys.iter().any(|key| !asked.contains(&(name, *key))) {
+            let reports = self.service.reports(name).await?;
+            asked.extend(keys.iter().map(|key| (name, *key)));
             let reported = &mut lock(&of.0).reported;
             reported.retain(|key| !keys.contains(key));
             reported.extend(keys.into_iter().filter(|key| is_reported(&reports, key)));

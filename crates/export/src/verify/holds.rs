@@ -4,12 +4,12 @@
 
 use anyhow::Result;
 use quorate_client::Held as Reason;
-use quorate_client::leavers::{Deed, Leavers};
-use quorate_crypto::Hash;
+use quorate_client::leavers::{Deed, Leavers, is_reported, retired_among};
+use quorate_crypto::{Hash, PublicKey};
 use quorate_pins::Pins;
 use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::{Outcome, Revocation};
-use quorate_protocol::{Clearance, Epoch, Id, Jury, Link, Name, RuleNumber, Seat};
+use quorate_protocol::{Clearance, Epoch, Id, Jury, Link, Name, Reports, RuleNumber, Seat};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
@@ -29,6 +29,14 @@ struct Approval {
     stated: Option<Clearance>,
 }
 
+impl Approval {
+    fn deeds(&self, captured: &Epoch) -> impl Iterator<Item = (Deed, PublicKey)> + Clone {
+        let seats = self.approvers.iter().map(|it| (Deed::Approved, *it));
+        let seats = seats.chain([(Deed::Opened, self.opener)]);
+        seats.map(|(deed, seat)| (deed, captured.members()[usize::from(seat)].key))
+    }
+}
+
 /// The approvals that must not be paid, each with the reason.
 #[derive(Default)]
 pub struct Held {
@@ -45,12 +53,14 @@ pub struct Standing {
     live: Arc<Epoch>,
     leavers: Leavers,
     revocation: Option<Revocation>,
+    /// Only a node can tell them, and they matter only if [a signer has retired](Holds::has_retired_key).
+    pub reports: Option<Reports>,
 }
 
 impl Standing {
     /// `live` is the last of `links`, or a later epoch.
     pub fn of(links: &[Arc<Link>], live: Arc<Epoch>, revocation: Option<Revocation>) -> Self {
-        Self { live, leavers: Leavers::of(links), revocation }
+        Self { live, leavers: Leavers::of(links), revocation, reports: None }
     }
 }
 
@@ -75,13 +85,22 @@ impl Holds {
         all.push(Approval { id: open.id(), opener, rule, approvers, names_voters, stated });
     }
 
+    /// Whether an approval of `live`'s committee rests on a key that has left, and is not revoked.
+    pub fn has_retired_key(&self, live: &Epoch) -> bool {
+        let mut own = self.approvals.values().filter(|(it, _)| it.committee() == live.committee());
+        own.any(|(captured, all)| {
+            all.iter().any(|it| retired_among(it.deeds(captured), live).next().is_some())
+        })
+    }
+
     /// Returns the approvals that are held, and those that may be, since no certificate says who voted.
     pub fn judge(&self, standings: &BTreeMap<Name, Standing>) -> Result<(Held, BTreeSet<Id>)> {
         let (mut held, mut unvouched) = (Held::default(), BTreeSet::new());
         for (captured, approvals) in self.approvals.values() {
-            let Standing { live, leavers, revocation } = &standings[&captured.committee()];
+            let Standing { live, leavers, revocation, reports } = &standings[&captured.committee()];
             let key = |seat: &Seat| captured.members()[usize::from(*seat)].key;
-            for Approval { id, opener, rule, approvers, names_voters, stated } in approvals {
+            for approval in approvals {
+                let Approval { id, opener, rule, approvers, names_voters, stated } = approval;
                 let jury = Jury::new(captured, *rule, *opener);
                 let approvers = Vec::from_iter(approvers.iter().map(key));
                 let found = match Clearance::of_saved(live, jury, &approvers, *names_voters) {
@@ -89,19 +108,24 @@ impl Holds {
                     found => Some(found?),
                 };
                 unvouched.extend(found.is_none().then_some(*id));
-                let deeds = approvers.iter().map(|it| (Deed::Approved, *it));
-                let deeds = deeds.chain([(Deed::Opened, key(opener))]);
+                let deeds = approval.deeds(captured);
+                let reported = BTreeSet::from_iter(reports.iter().flat_map(|reports| {
+                    retired_among(deeds.clone(), live).filter(|key| is_reported(reports, key))
+                }));
+                let is_reported = !reported.is_empty();
                 let gravest = found
                     .max(leavers.hold(captured.number(), deeds.clone()))
                     .max(*stated)
-                    .max(revocation.map(|_| Clearance::Frozen));
+                    .max((revocation.is_some() || is_reported).then_some(Clearance::Frozen));
                 let Some(gravest) = gravest.filter(|it| *it != Clearance::Clear) else { continue };
                 held.add(*id, gravest, || match gravest {
                     Clearance::Revoked => {
                         let (deeds, found) = (Vec::from_iter(deeds), found.unwrap_or(gravest));
                         Some(Reason::of_deeds(captured, &deeds, found, live, leavers))
                     }
-                    _ => Reason::of_committee(live, *revocation).or(Reason::of_clearance(gravest)),
+                    _ => Reason::of_committee(live, *revocation)
+                        .or_else(|| is_reported.then(|| Reason::of_reports(captured, reported)))
+                        .or(Reason::of_clearance(gravest)),
                 });
             }
         }

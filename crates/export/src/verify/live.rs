@@ -41,8 +41,11 @@ impl Verified {
                     }
                     // It fails if the node cannot tell.
                     Revocation::holds(live.revocation)?;
-                    standings
-                        .insert(live.committee, Standing::of(links, last.clone(), live.revocation));
+                    let mut standing = Standing::of(links, last.clone(), live.revocation);
+                    if self.holds.has_retired_key(last) {
+                        standing.reports = Some(client.reports(live.committee).await?);
+                    }
+                    standings.insert(live.committee, standing);
                 }
                 (self.held, self.unvouched) = self.holds.judge(&standings)?;
                 judged_by = lives;

@@ -456,3 +456,19 @@ fn an_approval_by_a_key_that_has_left_waits_while_one_member_reports_that_key() 
         assert_eq!(paid, Vec::from_iter(due.map(|it| *it.0)), "seed {seed}");
     }
 }
+
+/// Y284. The attestation and the read of the reports do not fit into one permit.
+#[test]
+fn a_distant_payer_pays_an_approval_whose_key_has_retired() {
+    let network = Network::new(0, true);
+    network.latency_ms.set(600);
+    let id = network.story.borrow_mut().decide(1, THIEF).open.body.id();
+    network.story.borrow_mut().rotate(0, remove_thief);
+    let mut program = Program::start(&network, None);
+    let mut step = || {
+        let polled = std::pin::pin!(program.step(0)).poll(&mut Context::from_waker(Waker::noop()));
+        let Poll::Ready(result) = polled else { panic!("a calm network answers at once") };
+        result.ok().flatten().filter(|it| !it.is_empty())
+    };
+    assert_eq!((0..8).find_map(|_| step()), Some(vec![id]));
+}

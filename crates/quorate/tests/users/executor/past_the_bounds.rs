@@ -29,10 +29,15 @@ fn one_report_of_a_key_that_has_left_holds_its_approvals_and_no_others() {
     desk.run("quorate key revoke carol.pub --freeze -k alice.key --wait 0s -y");
     let wait = format!("quorate decision wait treasury {id}");
     desk.exits(HELD, &wait, "has left and is reported");
+    desk.ok("quorate committee history treasury --out chain.json");
+    desk.run(&format!("quorate decision certificate treasury {id} --out loot.json"));
+    let verify = "quorate verify --approved chain.json loot.json";
+    desk.exits(HELD, verify, "has left and is reported");
     assert_eq!(desk.execute(HELD, "", "is reported as stolen"), ["rent"]);
 
     desk.rotate("--pardon carol.pub");
     desk.ok(&wait);
+    desk.ok(verify);
     desk.order(&format!("release treasury {id}"));
     assert_eq!(desk.execute(0, "", ""), ["loot"]);
 }
