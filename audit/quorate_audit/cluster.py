@@ -130,11 +130,7 @@ class Cluster:
             return failure.exit_code, failure.said
 
     async def bench(self, workload: Path, *options: object) -> None:
-        try:
-            await self.quorate("bench", workload, *options, "--cluster", self.file)
-        except CommandFailed as failure:
-            if failure.exit_code != 7:  # An overload kept decisions out, which breaks no promise.
-                raise
+        await self.quorate("bench", workload, *options, "--cluster", self.file)
 
     def zones(self) -> dict[str, list[int]]:
         zones: dict[str, list[int]] = {}

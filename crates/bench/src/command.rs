@@ -28,8 +28,6 @@ use std::{fs, io, process::ExitCode, thread, time::Duration};
 
 /// The exit code of a run that broke no promise, but left requests unanswered or saw a node crash.
 const INCOMPLETE: u8 = 6;
-/// That of any other in which an overload kept decisions out, unless it was told to shed.
-const OVERLOADED: u8 = 7;
 /// Decisions and proposals kept in memory for the read-back, about 1 KiB each.
 const READ_BACK: f64 = 50_000.0;
 const READ_BACK_UNDER_FAULTS: f64 = 1_000_000.0;
@@ -180,7 +178,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     Ok(ExitCode::from(match report.violations {
         0 if incomplete => INCOMPLETE,
-        0 if dropped > 0 => OVERLOADED,
         0 => 0,
         _ => 1,
     }))

@@ -38,12 +38,8 @@ fn complain(dir: &Path, line: &str, complaint: &str) {
 /// The report of a run that broke no promise and left nothing unanswered.
 #[track_caller]
 fn clean(dir: &Path, line: &str) -> Value {
-    let Output { status, stdout, stderr } = quorate(dir, &format!("bench {line} --json"));
-    let (out, err) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
-    let report: Value = serde_json::from_slice(&stdout).unwrap_or_default();
-    // A crowded machine may be overloaded by any load.
-    let code = if report["counts"]["dropped"].as_u64() > Some(0) { 7 } else { 0 };
-    assert_eq!(status.code(), Some(code), "quorate bench {line}\n{err}\n{out}");
+    let report: Value =
+        serde_json::from_slice(&succeed(dir, &format!("bench {line} --json"))).unwrap();
     assert_eq!((&report["violations"], &report["unanswered"]), (&json!(0), &json!(0)));
     report
 }

@@ -1,6 +1,6 @@
 # Y232: nothing checked an open that the bench dropped
 
-> The bench dropped an open that was not admitted, exited with 0, and did not check that the open had no effect. It now checks that, and exits with 7.
+> The bench dropped an open that was not admitted, exited with 0, and did not check that the open had no effect. It now checks that, and says how many it dropped.
 
 **Found by** a tester, a model that did not write the code, while it tested the fix of [K79](../../clients/bugs/k79-opens-wait-in-the-client.md).
 
@@ -8,12 +8,12 @@
 
 **Cause.** Since that fix, the bench drops a `not_admitted` open after a fifth of its life. The checker took that answer for an unknown one, and so did not judge promise R for it.
 
-**Fix.** The history records `not_admitted` as a refusal of that one send. The read-back already reads a sample of all opens, refused ones too, and one that exists although no send of it stands now breaks R. A run that dropped decisions without `--shed` counts them in `counts.dropped`, says so, and exits with 7.
+**Fix.** The history records `not_admitted` as a refusal of that one send. The read-back already reads a sample of all opens, refused ones too, and one that exists although no send of it stands now breaks R. A run that dropped decisions without `--shed` counts them in `counts.dropped`, and says so.
 
-It has a code of its own because some callers overload a cluster on purpose, and must still notice an unanswered request. The audit's ballast, the training of the optimised build and the bench's tests accept 7, as they accepted such runs before.
+The first fix also gave such a run the exit code 7 (`571892d1`). That was taken back. The released manual says that the code tells only of promises and unanswered requests, any load can overload a crowded machine, and three of the project's own callers had to learn to ignore the new code.
 
-**Test.** `what_no_shard_has_seen_takes_no_effect_and_says_nothing_of_other_sends` in [`refusals.rs`](../../../crates/check/tests/doctored/refusals.rs). `clean` in [`bench.rs`](../../../crates/quorate/tests/bench.rs) demands 7 exactly if decisions were dropped.
+**Test.** `what_no_shard_has_seen_takes_no_effect_and_says_nothing_of_other_sends` in [`refusals.rs`](../../../crates/check/tests/doctored/refusals.rs).
 
-On real nodes that were offered twice what they carry, the bench dropped 60,256 decisions, found no violation, and exited with 7.
+On real nodes that were offered twice what they carry, the bench dropped 60,256 decisions and found no violation.
 
-**Cost.** One record for each refused open. A script that runs the bench past a cluster's capacity must pass `--shed`, or accept 7.
+**Cost.** One record for each refused open.
