@@ -7,10 +7,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 ## The rules of a committee
 
 - [Alarms, and revoking a seat that is yet to come](rules/alarms.md): A wait that begins is an alarm, in a list of its own.
+- [Where waiting is safe in both executions](rules/choices-past-the-bounds.md): Two equal executions prove only that one answer must serve both. This entry asks, for eight known cases, whether a wait or a hold could be that answer.
 - [A revoked key's approval waits for the deadline](rules/deferred-votes.md): From level 8 such a vote is logged, but counted only if the decision would otherwise expire. To every client the network seems to have delayed it, so P4 keeps its words (T14).
 - [Passkeys, wallets and batches: an envelope inside the signature](rules/envelopes.md): A signature is 64 bytes and then an optional envelope. `PublicKey::verify` judges all of it from the key and the message alone, so no request, layout or caller gained a field.
 - [A true signature behind a forged one](rules/forged-votes.md): A true signature behind a forged one.
-- [How a lock's clock judges the fleet](rules/judging-the-fleet-apart.md): A moment counts if the shard answers within a second, and the fleet is heard within a second. How long a read or a gate takes no longer matters.
+- [How a lock's clock judges the fleet](rules/judging-the-fleet-apart.md): A moment counts if the shard answers within a second, and the fleet is heard within a second. How long a read or a gate takes no longer matters. [Soundings](soundings.md) have since replaced its reads, and raised its cap.
 - [No key leaves in a freeze without being revoked](rules/leavers.md): Payers always hold for a key that left in a freeze, and level 8 refuses such a rotation. `--routine` is gone (T1).
 - [A loss stands as a report](rules/lost-reports.md): After a restore, the service refuses each committee's next thaw until a quorum signs a pardon of `lost`.
 - [Named rules: clauses in the epoch, chosen at the open](rules/named-rules.md): An epoch has a threshold or named rules. A decision names one, a single `Jury` counts it everywhere, and a decision without a rule has no more bytes than before.
@@ -24,6 +25,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A shard searches its old history for holds](rules/searching-the-old-history.md): At level 8 each shard reads its history from before level 7 once. It records a hold for each revocation that a quorum approved in vain (M96), and drops a guessed hold that a whole history refutes (M111). A committee clears nothing until then, and where its history is gone it is held if its reporters may have been a quorum.
 - [The code for time, gaps and resuming is still longer than 0.7.0's](rules/shortening-time-and-resuming.md): Nineteen parts were switched off in turn, and none was covered by another.
 - [A rate for slow signatures, taken before they are checked](rules/slow-signatures.md): Among several credentials, each front checks about 3,000 slow signatures a second for each. That cut a bystander's p99 beside floods of votes on decisions by 27 to 54%. Floods of foundings needed more.
+- [A lock's clock hears the fleet by soundings](rules/soundings.md): A question that ends with its first wave, and of which many can be under way, tells distance from a cut. It ends Y171, Y172, Y193 and what was left of Z72.
 - [An alarm that stands, and a revocation that says what is left](rules/standing-alarms.md): Alarms outlast cursors and redirects, and `key revoke` says what it left undone.
 - [A thaw waits for a revocation](rules/thaws.md): Why a thaw waits for a revocation, and why the command line checks that.
 - [Time, and when history is dropped](rules/time-and-retention.md): A quorum's time ends things, and the leader decides what history has aged out.
@@ -68,6 +70,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [H24: refused approvals counted as in flight, and kept out a revocation](rules/bugs/h24-refused-approvals-count-as-in-flight.md)
 - [H25: foundings took the room of marks that were waiting](rules/bugs/h25-foundings-ignore-promised-growth.md)
 - [H27: Where every key is needed, a copy of one ends each freeze and revocation](rules/bugs/h27-a-needed-key-ends-its-own-freeze.md)
+- [K17: a young shard told of a gap, although it had dropped nothing](rules/bugs/k17-a-gap-with-nothing-dropped.md): A checkpoint that had archived nothing was taken for one of an older format. Only a shard that has had such a format now goes by those.
 - [M44: followers took their leader's word for a rotation's signatures](rules/bugs/m44-followers-took-their-leaders-word.md)
 - [M45: an outage hides part of a fall, and `--until` omits an approval](rules/bugs/m45-an-outage-hides-part-of-a-fall.md)
 - [M64: one fast clock let in a deadline past the longest life](rules/bugs/m64-a-deadline-past-the-longest-life.md)
@@ -84,13 +87,15 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y3: a time lock ran out while every veto failed](rules/bugs/y3-a-lock-ran-while-nothing-was-answered.md)
 - [Y13: A reference with an unseen character was paid twice](rules/bugs/y13-a-reference-with-an-unseen-character.md)
 - [Y163: a time lock beats a veto while the links flap](rules/bugs/y163-a-lock-beats-a-veto-under-flapping-cuts.md): The first fix of Z72 counted the last second of every cut, so short cuts added up, which broke promise L. No release had this bug.
-- [Y171: a lock stands still across very distant regions](rules/bugs/y171-a-lock-stands-still-across-very-distant-regions.md): Open. The fix of Y163 brings Z72 back where regions are 300 ms or more apart.
-- [Y172: cuts of under a second count for a lock](rules/bugs/y172-cuts-under-a-second-count-for-a-lock.md): Open, and in 0.10.0 too. A veto can lose while the links flap quickly, which breaks promise L.
+- [Y171: a lock stands still across very distant regions](rules/bugs/y171-a-lock-stands-still-across-very-distant-regions.md): Mended at level 9. The fix of Y163 had brought Z72 back where regions are 300 ms or more apart.
+- [Y172: cuts of under a second count for a lock](rules/bugs/y172-cuts-under-a-second-count-for-a-lock.md): Mended at level 9, and still in 0.10.0. A veto could lose while the links flapped quickly, which broke promise L.
+- [Y320: after a short retention was raised, a fresh request read `past_retention`](rules/bugs/y320-a-raised-retention-forgot-what-never-ran.md)
 - [Z55: a deferred vote is misdated, and an old winner reads `interrupted`](rules/bugs/z55-a-misdated-vote-and-a-forgotten-winner.md): Fixed. An audit dated a decision too early if a deferred vote approved it. After a shard's loss, only the last 64 winners were found.
 - [Z72: across regions, neighbours' rotations stopped a time lock](rules/bugs/z72-neighbours-rotations-stop-a-time-lock.md)
 
 ## Consensus and rollbacks
 
+- [A census of the disks](consensus/a-census-of-the-disks.md): About once a minute the fleet notes which nodes have its witnessed records on disk. If most of those later lack them, the shards wait for an operator. So a minority of a copy's disks no longer wins after a power cut (K2, Y205).
 - [Why a copy wins over an original that has only taken decisions](consensus/a-copy-that-wins.md): The rest of V31 leaves the same disks as a shard that is rolled back twice, which must need no operator. The spacing of a busy shard's hashes (M13) has a lower bound too.
 - [A founding names its generation](consensus/bound-foundings.md): Epoch 1 carries the id of its shard's generation as an entry of `revoked`, so no loss lets a thief found a committee again, and 0.9.0 still reads it.
 - [Comparing what a witness starts with](consensus/comparing-a-start.md): A recovering witness passes on its ledgers and write-offs only after one roll call has shown that none of them is of another timeline. It asks only if somebody lacks them, so calm times and plain restarts cost nothing (Y101, Y102).
@@ -142,11 +147,16 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M101: the approvals of a quiet abandoned time stand](consensus/bugs/m101-a-quiet-abandoned-time-stands.md)
 - [M104: a kept replica that lags costs the decisions from before the fork](consensus/bugs/m104-a-lagging-kept-replica-costs-the-past.md)
 - [N9: a shard was handed to a replica that could not win](consensus/bugs/n9-handover-to-a-loser.md)
+- [V32: two forgotten learners kept each other's copies](consensus/bugs/v32-two-learners-kept-each-other.md)
 - [Y1: Two timelines used the same terms, and replicas diverged](consensus/bugs/y1-terms-repeat.md)
 - [Y101: one disk of a copy wins each shard on which the original did not rotate](consensus/bugs/y101-a-copy-wins-a-quiet-shard.md): Forks were judged for each shard's ledger alone, so an epoch on one shard protected no other. A node now compares all its ledgers with the fleet's before it passes any on.
 - [Y102: an abandoned write-off enters the fleet through an empty disk](consensus/bugs/y102-an-abandoned-write-off-enters-through-an-empty-disk.md): A node on an empty disk learned the order from an abandoned disk, and passed it on as news. The holder now keeps the order until the fleet has agreed to it.
-- [Y104: several disks with an abandoned write-off hang the fleet](consensus/bugs/y104-abandoned-disks-hang-the-fleet.md): Open. No node stops, the status shows no fork, and the advice is wrong.
+- [Y104: several disks with an abandoned write-off hang the fleet](consensus/bugs/y104-abandoned-disks-hang-the-fleet.md): No node stopped, and the advice was wrong. A node now also hears the peers that its doubtful order has written off.
 - [Y181: an expiry within a lease does not protect a fleet from its copy](consensus/bugs/y181-a-leased-expiry-leaves-no-trace.md): Fixed at level 9. No record followed such an expiry, so a copy from just before it had the same ledger.
+- [Y205: a copy whose ledgers only extend the original's wins](consensus/bugs/y205-a-copy-only-extends-the-original.md): A node on a copy's disk now stops if a majority that has caught up lacks a record which that disk calls witnessed.
+- [Y266: one disk of a copy and a partition undid a removal](consensus/bugs/y266-a-copy-vouches-for-itself.md)
+- [Y267 and Y268: a status ended a comparison, and an order did not](consensus/bugs/y267-a-status-ends-a-comparison.md)
+- [Y288: a failover left an expiry without a record](consensus/bugs/y288-a-failover-left-an-expiry-without-a-record.md): The fix of Y181 missed a leader that falls within 750 ms of an expiry. No release had that fix.
 - [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second was most likely a stall, which the test now allows for.
 
 ## The fleet
@@ -254,6 +264,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [K4: a node whose witness could not sync was ready and healthy](fleet/bugs/k4-hung-witness.md)
 - [K6: a replica that its shard had left dropped the last good copy of an entry](fleet/bugs/k6-leaver-drops-the-last-copy.md)
 - [K9: A power cut at the end of a removal left shards waiting for nodes that their peers refused](fleet/bugs/k9-a-removed-node-is-shut-out-too-soon.md)
+- [K108: a confirmed order can be overlooked, and its rival accepted](fleet/bugs/k108-an-order-on-a-bare-majority.md): Open. It is reproduced, and needs no excuse. With rollbacks, no design that goes on without a minority can tell.
+- [K111: a lost shard kept a node blank](fleet/bugs/k111-a-lost-shard-kept-a-node-blank.md): A blank node could not catch up with a shard that had no leader, so it counted for no order, not even for that shard's rebuild.
 - [L2: A move could end unseen, and its shard was then lost with no warning](fleet/bugs/l2-lost-while-shown-mid-move.md)
 - [L3: voters that were written off while they ran overrode the fence](fleet/bugs/l3-an-untrue-write-off-overrides-the-fence.md)
 - [L4: A write-off of a minority stopped shards for good](fleet/bugs/l4-a-write-off-strands-shards.md)
@@ -277,7 +289,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M102: a removal of the abandoned time outlasts `--give-up-timeline`](fleet/bugs/m102-an-abandoned-removal-lasts.md)
 - [M105: data that was synced back onto its first disk counted as empty](fleet/bugs/m105-data-synced-back-counted-as-empty.md)
 - [M124: a revival that 0.8.0 prepared is accepted, and its shard waits](fleet/bugs/m124-a-revival-prepared-by-080-waits.md)
-- [M128: a failed handover deposes the leader later](fleet/bugs/m128-a-failed-handover-deposes-the-leader-later.md): A successor whose disk has just become slow costs its shard an election, seconds after the handover was given up. It is open.
+- [M128: a failed handover deposes the leader later](fleet/bugs/m128-a-failed-handover-deposes-the-leader-later.md): A successor whose disk has just become slow deposes its leader, seconds after the handover was given up. That leader now stands again at once.
 - [Refusals that waited ten seconds for no reason](fleet/bugs/needless-doubt.md)
 - [O2: a write-off took nodes that were running](fleet/bugs/o2-write-off-of-running-nodes.md)
 - [O4: growth put most of a shard on one machine](fleet/bugs/o4-majority-on-one-machine.md)
@@ -293,8 +305,14 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y4: stand-ins gave a zone most of a shard](fleet/bugs/y4-stand-ins-crowd-a-zone.md)
 - [Y103: with the first leading zone dead, every tick waited for its wave's second try](fleet/bugs/y103-a-climb-into-a-dead-zone.md)
 - [Y145: a restore by 0.10.0 did not serve if most nodes had no replica](fleet/bugs/y145-an-old-restore-without-logs-never-served.md)
-- [Y146: proving closes beside a paused node whose queue of calls is full](fleet/bugs/y146-a-paused-node-with-a-full-queue.md)
-- [Y230: the status advises reviving a node that was removed](fleet/bugs/y230-the-status-advises-reviving-a-removed-node.md): Open. The advised command is refused, and so revives none of the nodes that it names.
+- [Y146: proving closes beside a paused node whose queue of calls is full](fleet/bugs/y146-a-paused-node-with-a-full-queue.md): A call that times out now clears an address only if its machine does not refuse a call to port 0 either.
+- [Y230: the status advised reviving a node that was removed](fleet/bugs/y230-the-status-advises-reviving-a-removed-node.md): The advised command was refused. The status now advises only the write-off if an awaited node was removed.
+- [Y261: a fleet that was restored into renamed zones could be led in none](fleet/bugs/y261-leading-zones-after-a-restore.md)
+- [Y280 to Y282: three waits at the collector's window](fleet/bugs/y280-three-waits-at-the-collectors-window.md): Each could last the window's longest wait of eight seconds, in a fleet of 1,152 nodes or more. No release had them.
+- [Y290: after a loss of history, the wait for a healthy fleet never ended](fleet/bugs/y290-a-wait-for-health-never-ended-after-a-loss.md)
+- [Y298: after a revival, every shard waited for a node that was only prepared](fleet/bugs/y298-a-revival-waited-for-a-prepared-node.md)
+- [Y299: a first sweep had not ended ten seconds after the last fault](fleet/bugs/y299-a-sweep-by-everyone-took-over-ten-seconds.md)
+- [Y321: a node of 0.9.0 that had never met its fleet could not be upgraded](fleet/bugs/y321-a-node-of-090-that-never-met-its-fleet.md)
 - [Z33: a restored fleet could start empty and healthy](fleet/bugs/z33-a-restored-directory-was-marked-new.md)
 - [Z34: a restore refused a true chain](fleet/bugs/z34-a-restore-refused-a-true-chain.md)
 - [Z35: an old copy passed for the disk, and undid a revocation](fleet/bugs/z35-an-old-copy-passed-for-the-disk.md)
@@ -302,7 +320,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Z70 and K97: the operator's tools counted witnesses that do not count](fleet/bugs/z70-the-tools-counted-witnesses-that-do-not-count.md)
 - [Z71: the migration's review named no held committee, and the way back to 0.7.0 did not work](fleet/bugs/z71-the-review-named-no-held-committee.md)
 - [Z73: lists and foundings stopped with the leading zone](fleet/bugs/z73-lists-stop-with-the-leading-zone.md): Each node had to find every node of the dead zone dead before a read of the witnesses passed it. It now tries one.
-- [Z74: a power cut just after `fleet add` stops every shard (open)](fleet/bugs/z74-a-power-cut-after-a-growth.md)
+- [Z74: a power cut just after `fleet add` stopped every shard](fleet/bugs/z74-a-power-cut-after-a-growth.md): Newcomers with unmarked disks counted as lost disks before they had anything to lose. Now a roster, or a shard, relies on a node only once its disk counts, and until then nothing waits for that disk.
 
 ## Storage and backups
 
@@ -385,6 +403,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [K2: a fleet that lost its stores began again at generation 0](storage/bugs/k2-lost-stores.md)
 - [K7: Voters that had restarted let a leaver drop the last good copy](storage/bugs/k7-a-restart-forgets-the-damage.md)
 - [K8: One flipped bit in `data/owner` stopped a node for good](storage/bugs/k8-a-damaged-owner-file.md)
+- [K5, K41 and K73: where a wait was weighed](storage/bugs/k41-waits-that-were-weighed.md): None of these was changed. A wait is the right answer only if no promise forbids it in the harmless execution. All of this is by reading.
+- [K89, K99 and Y332: smaller faults of the shelf, and those that stay](storage/bugs/k89-smaller-faults-of-the-shelf.md): Failed fetches now rest, and the status names a store that hangs and an entry that differs. K75, K9, K112 and a part of Z31 are open.
 - [M14: a backup replaced the last copy of an archive](storage/bugs/m14-a-backup-replaces-the-last-archive.md)
 - [M15: a long chain could not be proved](storage/bugs/m15-a-long-chain-cannot-be-proved.md)
 - [M16: many restarts passed for a second loss, and stopped repeated backups](storage/bugs/m16-restarts-pass-for-a-loss.md)
@@ -400,7 +420,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M63: Votes used up the room in which full disks free themselves](storage/bugs/m63-votes-used-up-the-last-room.md)
 - [M71: a log that had expired passed for a lost disk](storage/bugs/m71-an-expired-log-passed-for-a-lost-disk.md)
 - [M73: one nearly full leader stopped every vote](storage/bugs/m73-one-full-leader-stopped-all-votes.md)
-- [M86: A damaged entry that the power cut itself left uncommitted stops its shard](storage/bugs/m86-a-power-cut-left-a-damaged-entry-uncommitted.md)
+- [M86: A damaged entry that the power cut itself left uncommitted stopped its shard](storage/bugs/m86-a-power-cut-left-a-damaged-entry-uncommitted.md): Fixed at level 9. The closed replica asks every member what it has claimed, and drops an entry that cannot have been stable.
 - [M88: a checkpoint waited for room that its node held](storage/bugs/m88-a-checkpoint-waited-for-held-room.md)
 - [M92: a damaged entry past the end of a quiet shard's log kept its replica closed](storage/bugs/m92-a-damaged-entry-past-a-quiet-log.md)
 - [M113: the program that filled a disk took the spare room too](storage/bugs/m113-the-filler-took-the-spare-room.md): A node gave its spare room back just before the disk was full. This was one of three reasons why a test failed now and then.
@@ -431,18 +451,23 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [V10: a history was called lost while a node that had left still held it](storage/bugs/v10-a-history-on-a-node-that-had-left.md): Wiped voters got their checkpoint from a former replica, and never asked it for the history before that.
 - [V33: the audit of a copy that its shard has left never ends](storage/bugs/v33-an-audit-never-ends.md): Fixed. The audit now reads such a copy to its end, and begins anew if that end is overwritten.
 - [X8: A directory's lock could outlive its handle, and fail a test](storage/bugs/x8-lock-outlives-its-handle.md)
-- [Y105: comparing old entries floods slow disks](storage/bugs/y105-comparing-old-entries-floods-slow-disks.md): Open. After a migration from 0.8.0, one old certificate costs each peer thousands of reads.
+- [Y105: comparing old entries floods slow disks](storage/bugs/y105-comparing-old-entries-floods-slow-disks.md): After a migration from 0.8.0, one old certificate cost each peer thousands of reads. A peer now reads neighbours together, and answers a question once.
 - [Y121: prune deleted packs that a restored fleet needed](storage/bugs/y121-prune-deleted-what-a-restored-fleet-needs.md)
-- [Y122: a revived or added machine gets no shelf, and leads all the same](storage/bugs/y122-a-new-machine-gets-no-shelf.md): Open. Its shards' old certificates answer `busy` for as long as it leads.
+- [Y122: a revived or added machine gets no shelf, and leads all the same](storage/bugs/y122-a-new-machine-gets-no-shelf.md): Fixed. Such a node now leaves the lead to one that has the shelf, and is not handed it back.
 - [Y123: a closed replica believes a foreign entry, and approvals are lost](storage/bugs/y123-a-closed-replica-believes-a-foreign-entry.md): A replica that had lost its checkpoints took a lagging peer's "cannot tell" for an answer. It now asks that peer for its entries as they are.
 - [Y141 and Y142: one unreadable object stopped the dropping and the filling](storage/bugs/y141-an-unreadable-object-stopped-the-shelf.md)
 - [Y143: a repeated backup waited a minute a pack for a hanging store](storage/bugs/y143-a-backup-waited-for-a-hanging-store.md)
 - [Y144: prune deleted what a fleet kept after a rollback](storage/bugs/y144-prune-after-a-rollback.md)
 - [Y147: a sound drill with a shelf needed attention](storage/bugs/y147-a-sound-drill-needed-attention.md)
-- [Y173: a store that fails only the reads of packs](storage/bugs/y173-a-store-that-fails-only-reads-of-packs.md): Open. It came with the fix of Y141. Nothing is lost, but packs are put again without end, and the status is slow to recover.
-- [Y174: a paused node costs a prune 30 s for each shard](storage/bugs/y174-a-paused-node-slows-a-prune.md): Open. It came with the fix of Y144.
-- [Y182: a damaged entry is not mended once its peers have moved it to the shelf](storage/bugs/y182-a-shelved-entry-is-not-lent.md): Fixed at level 9, unless the node has lost the entries' checksums too (Y214). Its peers now read the packs for a replica that cannot start.
-- [Y231: a chain from after a growth is refused, and the error does not say why](storage/bugs/y231-a-chain-from-after-a-growth-is-refused-obscurely.md): Open. A restored fleet takes only a receipt by a node from the time of its backup. The manual says so, but the error does not.
+- [Y173: a store that fails only the reads of packs](storage/bugs/y173-a-store-that-fails-only-reads-of-packs.md): Fixed. It came with the fix of Y141. A node now remembers a put that cured nothing, and reads on at once when a pack is back.
+- [Y174: a paused node costs a prune 30 s for each shard](storage/bugs/y174-a-paused-node-slows-a-prune.md): Fixed. It came with the fix of Y144.
+- [Y182: a damaged entry is not mended once its peers have moved it to the shelf](storage/bugs/y182-a-shelved-entry-is-not-lent.md): Fixed at level 9. Its peers now read the packs for a replica that cannot start. If it has lost the entries' checksums too, it drops them (Y214).
+- [Y231: a chain from after a growth is refused, and the error does not say why](storage/bugs/y231-a-chain-from-after-a-growth-is-refused-obscurely.md): A restored fleet takes only a receipt by a node from the time of its backup. The error now says so, and what to do.
+- [Y260: a restore took a wrong key for the shelf](storage/bugs/y260-a-restore-takes-a-wrong-shelf-key.md)
+- [Y322: after a crash beside a leap, a sound store reported damage](storage/bugs/y322-recovery-stepped-back-over-a-deleted-segment.md)
+- [Y330: damaged checkpoints kept a replica closed beside a whole shelf](storage/bugs/y330-damaged-checkpoints-kept-a-replica-closed.md): From level 9 on, such a replica drops its log once its shard has gone on without it, and is refilled.
+- [Y331: a lender that could not read an old entry just then said that it lacked it](storage/bugs/y331-an-unread-entry-passed-for-lacking.md): The asker then believed its own entry, even a foreign one. The answer now ends before such an entry.
+- [Y371: a neighbour's decision breaks a quiet committee's series (open)](storage/bugs/y371-a-neighbours-decision-breaks-a-quiet-series.md): The fix of K96 holds only if the whole shard is quiet. Nothing is lost, and no export claims too much.
 - [Z30: A damaged base made a node drop its whole archive](storage/bugs/z30-a-damaged-base-dropped-the-archive.md)
 - [Z31: a backup deleted the last copy of what the shelf had lost](storage/bugs/z31-a-backup-deleted-the-last-copy.md)
 - [Z31, first half: Nodes dropped entries that both stores had lost](storage/bugs/z31-nodes-dropped-what-both-stores-had-lost.md)
@@ -450,6 +475,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Z36: Whole certificates on a sound shelf could not be had](storage/bugs/z36-whole-certificates-that-could-not-be-had.md)
 - [Z37: Commands and the status said more than they had checked](storage/bugs/z37-commands-said-more-than-they-had-checked.md)
 - [Z39, Z40 and Z41: The shelf freed no disk, or fell behind unnoticed](storage/bugs/z39-the-shelf-freed-no-disk.md)
+- [Z40: one open decision filled the disks in spite of a shelf](storage/bugs/z40-an-open-decision-filled-the-disks.md): A tight disk now lets an open decision's entries go to the shelf too. With room, it keeps them as before.
 
 ## Serving clients
 
@@ -528,12 +554,12 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [W7: an inbox stream omits an alarm](serving/bugs/w7-an-inbox-omits-an-alarm.md)
 - [Y14: A comment in the token file was a token](serving/bugs/y14-a-comment-was-a-token.md)
 - [Y17: A credential for `treasury` also read `treasury2`](serving/bugs/y17-a-scope-covered-its-neighbours.md)
-- [Y161: honest payers use up the pace of the ledgers' reads](serving/bugs/y161-paced-reads-fail-while-a-shard-is-down.md): Open, and a regression from 0.10.0. While a shard is down, a hundred payers of one credential make its other reads `busy`.
-- [Y162: attestations that wait for a down shard fill a node](serving/bugs/y162-attested-decisions-fill-a-node.md): Open. Sixteen attestations of 32 decisions make a node of 1 GiB refuse that credential's opens on sound shards.
+- [Y161: honest payers use up the pace of the ledgers' reads](serving/bugs/y161-paced-reads-fail-while-a-shard-is-down.md)
+- [Y162: attestations that wait for a down shard fill a node](serving/bugs/y162-attested-decisions-fill-a-node.md)
 - [Z7: A thief with the backend's token kept out every stop](serving/bugs/z07-a-thief-kept-out-every-stop.md)
 - [Z56: One tenant stopped every node by reading a founding](serving/bugs/z56-reads-of-a-founding-stopped-every-node.md)
 - [Z57: Attestations of a down shard took a node past its memory, and stalled the sound shards](serving/bugs/z57-attestations-of-a-down-shard.md)
-- [Z75: an idle node with a fast clock refuses opens](serving/bugs/z75-a-fast-clock-refuses-opens.md): Open. The ceiling on opens calls an open late by that node's clock alone.
+- [Z75: an idle node with a fast clock refused opens](serving/bugs/z75-a-fast-clock-refuses-opens.md): The ceiling on opens called an open late by that node's clock alone. It now goes by the time that most nodes have reached.
 
 ## Clients and the command line
 
@@ -590,6 +616,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What a signer sees, and what a script is told](clients/what-a-signer-sees.md): True statements that misled a signer or a script, and what replaced them.
 - [When a keeper is killed](clients/when-a-keeper-is-killed.md): The executor is now a subreaper too, and ends what a killed keeper leaves. A payer's processes inherit a lock, so no executor starts beside one that survived both. A survivor that has also closed the lock's file was left (C7).
 - [Who could sign at a time](clients/who-could-sign.md): Why `--at` is an upper bound.
+- [Payments that were called wrong by design, decided anew](clients/wrong-payments-by-design.md): Of K11 and K12, one case is a bug and stays open: a retry opens again what its opener has withdrawn. The others are what the caller asked for. No code was changed.
 
 ### Bugs
 
@@ -627,7 +654,10 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [E49: The pages showed old news as new](clients/bugs/e49-the-pages-showed-old-news.md)
 - [G9: any user could take the executor's lock](clients/bugs/g9-executor-lock-is-open-to-all.md)
 - [G9: Python refused a token file of two lines](clients/bugs/g9-python-token-file.md)
+- [K13: a balancer passes an approval off as gone](clients/bugs/k13-a-balancer-passes-an-approval-off-as-gone.md): A missing proof or a refusal was believed, and told as a gap. A reader now asks for a node's signature that the approval is gone. Open: a damaged proof still passes for a gap.
+- [K33: a key that was reported after it had left was paid](clients/bugs/k33-a-reported-leaver-was-paid.md): One report now holds the approvals that rest on such a key, in the executor, the libraries and the command line. The gate and the service do not hold them yet.
 - [K79: past the capacity, opens waited in the client until they were worthless](clients/bugs/k79-opens-wait-in-the-client.md): The Rust client kept opens behind all votes until its deadline. It now gives them up within a second, once a shard has fallen behind for 1.5 s. One hot committee still lets too many expire.
+- [K117: a true export could fail its verification](clients/bugs/k117-a-true-export-failed-its-verification.md): If the retention dropped a listed decision amid an export, and its date was ahead of the signed gap, the file looked forged. The exporter now writes nothing then, and says to export again.
 - [An executor that lost its pins paid nothing, and was healthy](clients/bugs/lead-executor-loses-its-pins.md)
 - [M1: A library's watch gave no report that was made before it began, or while it was off](clients/bugs/m1-a-librarys-watch-gave-no-standing-report.md)
 - [M2: A watch that began from an inbox's list missed a rotation under a time lock](clients/bugs/m2-a-listed-watch-missed-a-locked-rotation.md)
@@ -808,13 +838,19 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y34: a drill that went live, and an executor that paid nothing](clients/bugs/y34-two-silent-mistakes.md)
 - [Y111: payers go on paying after the fleet has resumed with its memory](clients/bugs/y111-payers-pay-on-after-a-resume.md): A payer learned of a loss by the generation, which such a resume keeps. It now asks the feed whether its place is still good, about once a second.
 - [Y112: a vetoed takeover waits again, and a webhook's receiver does not hear of it](clients/bugs/y112-a-vetoed-takeover-waits-again-unheard.md): After a fleet resumed with its memory, the repeated alarm had the id of the first, and no gap was told. A watch now tells of a loss if its shard has not had the events up to its cursor.
-- [Y113: a signer's single run still floods its link, after small decisions](clients/bugs/y113-a-single-run-floods-its-link-after-small-decisions.md): Open. Each fetch earns a place whatever its size, and a run tries each decision only once.
+- [Y113: a signer's single run still floods its link, after small decisions](clients/bugs/y113-a-single-run-floods-its-link-after-small-decisions.md): Each fetch earned a place whatever its size, and a run tried each decision only once. A run now goes in passes.
 - [Y114: a silent shard held up a signer's single run](clients/bugs/y114-a-silent-shard-held-up-a-single-run.md): The cure of V23 let one shard take all the places for fetches. No release had this bug.
 - [Y197: after a failure, Python and TypeScript tried the dead machine's other nodes](clients/bugs/y197-the-next-node-was-on-the-dead-machine.md)
 - [Y198: a needless copy left a refusal unsettled for the open's whole life](clients/bugs/y198-a-copy-left-a-refusal-unsettled.md)
-- [Y209: a balancer hides a committee from the feed with a narrower token](clients/bugs/y209-a-narrower-token-hides-a-committee.md): Open. A signed page does not say whose token it was cut down for. It is a way round the fix of Z53.
+- [Y209: a balancer hides a committee from the feed with a narrower token](clients/bugs/y209-a-narrower-token-hides-a-committee.md): A signed page did not say whose token it was cut down for, which was a way round the fix of Z53. Now it does, and a reader takes only its own.
 - [Y218: an executor on a slow link paid nothing while approvals kept coming](clients/bugs/y218-an-executor-starved-on-a-slow-link.md): The feed's confirmation counted only while the bookmark stood still. It now counts for every approval that was read before it. No release had this bug.
 - [Y240: a far client gave up opens after an outage](clients/bugs/y240-a-far-client-gave-up-opens-after-an-outage.md): The cure of K79 took the regrowth of the client's own window for an overload, and its slow window then kept that up for 15 to 20 s. Fixed before any release.
+- [Y250: `verify --at` trusted an export's unsigned gaps](clients/bugs/y250-verify-at-trusted-unsigned-gaps.md): Whoever edited an export could take a loss out, and have `--at` name an epoch for a time that the shard had lost. It now also goes by the gaps in the signed list.
+- [Y257: true exports of a vault asked for a policy that they lacked](clients/bugs/y257-true-exports-asked-for-a-policy.md): A voucher was judged by a longer chain than its export's, and one by a revoked key was written without its policy. Both failed `verify` with 7.
+- [Y258: Python's `client.trust` forgot which nodes had left](clients/bugs/y258-pythons-trust-forgot-who-had-left.md): Three ways to verify a certificate in Python took an approval on a removed node's receipt. Each now knows the keys that have left.
+- [Y283 to Y285: three faults in the read of reports](clients/bugs/y283-three-faults-in-the-read-of-reports.md): The fix of K33 let a wait pay after a freeze, stopped distant payers, and missed `verify --approved`.
+- [Y311 and Y312: the Python and TypeScript clients wait long in an overload, and at a silent node](clients/bugs/y311-y312-python-and-typescript-wait-long.md): Open. They send a shed open again until their timeout (Y311), and take 3 s to leave a node that has fallen silent (Y312). Neither gives a wrong answer.
+- [Y370: a damaged proof passes for a gap (open)](clients/bugs/y370-a-damaged-proof-passes-for-a-gap.md): A balancer that damages an approval's proof, in place of stripping it, still makes a Python payer that allows gaps pass that approval for good.
 - [Z1: A stopped decision was paid on the receipt of a node that had left](clients/bugs/z1-a-departed-nodes-receipt-was-paid.md)
 - [Z50: an edited export is called complete, though it lacks an approval](clients/bugs/z50-an-edited-export-lacks-an-approval.md): Fixed for a minority of wrong clocks. A list that was signed under one fast clock, beside one dead node, vouched for a time that had yet to come. It now signs the time of the log.
 - [Z51: an open that was called refused ran later](clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md): A client took its first attempt for the only copy, though a balancer may have repeated it. A stream now carries no write until it is too late to repeat the stream, and an answer over HTTP/1.1 shows whether anything has read it on the way.
@@ -822,8 +858,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Z53: a balancer hides an approval, and a payer of 0.9.0 pays a key that left](clients/bugs/z53-a-hidden-approval-and-an-old-payer.md): The feed's pages were not signed. Now a node signs each for its reader's query and nonce. Open: a committee that is stamped at level 7 misleads the payers of 0.9.0.
 - [Z54: the page took a failed read for an empty list](clients/bugs/z54-the-page-took-a-failed-read-for-an-empty-list.md)
 - [Z58: the executor hung for good, in three ways](clients/bugs/z58-the-executor-hung-for-good.md): A launch could block the daemon's thread for ever, and not even SIGTERM ended it. Signers and watches had the same launch.
-- [Z59: a signer's backlog lets another committee's decisions expire](clients/bugs/z59-a-backlog-expires-other-decisions.md): Open. A decision that has become late waits behind the timely ones of every committee. This is a regression of 0.10.0.
-- [Z60: a bulk feed stalls behind nginx, and clients leave their balancer](clients/bugs/z60-two-stalls-behind-a-balancer.md): Open. An attestation of 200 long names is too long a request for nginx. A client drops its balancer's address together with the nodes that had it.
+- [Z59: a signer's backlog lets another committee's decisions expire](clients/bugs/z59-a-backlog-expires-other-decisions.md): A decision that had become late waited behind the timely ones of every committee. Committees now take turns. This was a regression of 0.10.0.
+- [Z60: a bulk feed stalls behind nginx, and clients leave their balancer](clients/bugs/z60-two-stalls-behind-a-balancer.md): An attestation of 200 long names was too long a request for nginx. A client dropped its balancer's address together with the nodes that had it.
 - [Z61: links and words of the page and the console mislead](clients/bugs/z61-the-page-and-the-console-mislead.md): Mended in part. The console still shows a change of policy as two hashes, and the page lacks some words.
 
 ## Paying from vaults
@@ -843,11 +879,18 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y136: A relay that started without Ethereum carried nothing](payments/bugs/y136-a-relay-that-started-without-ethereum.md)
 - [Y137: A new record was never taught the roster](payments/bugs/y137-a-new-record-was-never-taught-the-roster.md)
 - [Y155: a series of exports counted the voucher of a revoked gate's key](payments/bugs/y155-a-series-of-exports-across-a-revoked-gate-key.md): What `verify` counted depended on the order of the files, which was a way round the fix of Z13. It now judges vouchers once all files are read.
-- [Y156: a rotation swaps the gate for another member, and no review warns](payments/bugs/y156-the-gate-is-swapped-for-a-person.md): Open. It is a way round the fix of Z11.
-- [Y157: two rotations take the gate out of a tier, and the second has no warning](payments/bugs/y157-the-gate-is-dropped-in-two-steps.md): Open. It is a way round the fix of Z11.
+- [Y156: a rotation swaps the gate for another member, and no review warns](payments/bugs/y156-the-gate-is-swapped-for-a-person.md): Mended: the review warns. It was a way round the fix of Z11.
+- [Y157: two rotations take the gate out of a tier, and the second has no warning](payments/bugs/y157-the-gate-is-dropped-in-two-steps.md): Mended: the review warns. It was a way round the fix of Z11.
 - [Y217: an upgraded gate dropped a stop, and paid that reference after a restore](payments/bugs/y217-an-upgraded-gate-dropped-a-stop.md): The gate guessed its keys of 0.10.0 from its vouchers, and sealed only the stops under those. It now seals every stop of a transfer. No release had this bug.
 - [Y223: the gate's upgrade paid nothing for a whole time lock](payments/bugs/y223-the-gates-upgrade-paid-nothing-for-a-time-lock.md): Fixed. The steps swapped the gate before the rotation, and the relay's health did not show that the gate had no key of the vault.
 - [Y224: going back with a gate was said to lose nothing](payments/bugs/y224-going-back-with-a-gate-was-said-to-lose-nothing.md): Fixed in the manual, which now gives the steps and their price. The cure of Z5 had changed both, and also what `--revoke` does at the upgrade.
+- [Y300: a stop that read `interrupted` was not sealed, and was paid after a restore](payments/bugs/y300-a-stop-that-read-interrupted-was-not-sealed.md): Where the gate could not vouch `never`, it kept nothing. It now seals `unknown` too.
+- [Y301: the relay missed a stop in a short stall, and called itself healthy](payments/bugs/y301-the-relay-missed-a-stop-in-a-short-stall.md): The relay learned of stops from the inbox, which tells only of open decisions. It now follows the feed of outcomes.
+- [Y302: a lost approval kept its share of a limit](payments/bugs/y302-a-lost-approval-kept-its-share-of-a-limit.md)
+- [Y303: fast clocks of the shard ended an approval, with a false alarm of theft](payments/bugs/y303-fast-shard-clocks-ended-an-approval.md)
+- [Y304: the page's server did not resend a stop](payments/bugs/y304-the-pages-server-did-not-resend-a-stop.md)
+- [Y305: a promise of 0.10.0 was paid although its wait rested on a revoked key](payments/bugs/y305-a-promise-lost-its-approvers.md)
+- [Y306: a relay stayed with a node of 0.10.0](payments/bugs/y306-a-relay-stayed-with-a-node-of-0-10-0.md)
 - [Z1: The gate paid a stopped transfer on a departed node's receipt](payments/bugs/z1-the-gate-paid-a-stopped-transfer.md)
 - [Z2: An interrupted `add` left an address that could not pay, or stopped the gate](payments/bugs/z2-an-interrupted-add.md)
 - [Z3: the advice for a hold paid twice](payments/bugs/z3-the-advice-for-a-hold-paid-twice.md)
@@ -924,9 +967,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y183: since 0.10.0, a founding takes twice the waves](speed/bugs/y183-a-founding-takes-two-gates.md): Fixed. Each new shard had a second record witnessed just after its first ones, when the nodes had stopped resting.
 - [Y189: every witness read its whole store back twice a minute](speed/bugs/y189-every-witness-reread-its-store-twice-a-minute.md): Mended. In a fleet of over 64 nodes, passes over the witness's store now lie up to ten minutes apart.
 - [Y190: a new leader's first gate queued behind a storm](speed/bugs/y190-a-new-leader-queued-behind-a-storm.md): Mended before any release. That gate now passes the collector's window at once.
-- [Y233: in an overload, votes wait three times as long as in 0.10.0](speed/bugs/y233-votes-wait-longer-in-an-overload.md): Open. The nodes finish as many decisions or more, but a vote's p99 is longer. The cause is not traced.
-- [Y234: a starved leader with little to do can stay for over eight seconds](speed/bugs/y234-a-starved-leader-with-little-to-do-stays.md): Open. The manual says that it leaves after about two seconds. Release 0.10.0 left after 0.4 to 1.1 s.
-- [Y241: under a client of 0.10.0, overloaded nodes let decisions expire](speed/bugs/y241-an-old-client-drowns-new-nodes.md): Open, and brought by this level's fixes. If a host steals time from overloaded nodes, 10 to 20% of the decisions that they accept from a Rust client of 0.10.0 expire. None did with today's client.
+- [Y233: in an overload, votes wait three times as long as in 0.10.0](speed/bugs/y233-votes-wait-longer-in-an-overload.md): Mended in part, with [Y241](y241-an-old-client-drowns-new-nodes.md). The votes of an overload's first opens still wait longer.
+- [Y234: a starved leader with little to do can stay for over eight seconds](speed/bugs/y234-a-starved-leader-with-little-to-do-stays.md): One likely cause is mended, but the long stay did not show again, with or without that. So it stays open.
+- [Y241: under a client of 0.10.0, overloaded nodes let decisions expire](speed/bugs/y241-an-old-client-drowns-new-nodes.md): If a host stole time from overloaded nodes, 10 to 20% of the decisions that they accepted from a Rust client of 0.10.0 expired. The overload lay in the client, behind its window, and the nodes now take a full window for a long wait. That ended the expiries in four real runs of five.
 - [Z80: nearly every expiry makes every node sync](speed/bugs/z80-every-expiry-makes-every-node-sync.md): Fixed at level 9. A lease that was taken after an expiry seldom covered the shard's next one. At the peak, nodes with no replica took 67 of 98 cores.
 - [Z81: leaders hand over where all machines fare alike](speed/bugs/z81-leaders-hand-over-by-noise.md): A pressed leader picked whichever follower looked best at that instant. It now compares what has lasted.
 - [Z82: a request stayed with a dead replica](speed/bugs/z82-a-request-stays-with-a-dead-replica.md): A request that had moved twice stayed with its third node, even if that was silent. A small one now leaves whenever some other node answers.
@@ -974,6 +1017,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
 - [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
 - [Six cures of level 8, tried on real processes](testing/six-cures-on-real-processes.md): A model that wrote none of them tried the cures of M13, M104, T14, V10 and D2, and old executors beside rejections with reasons. It found no wrong answer and no loss. D2's own case, machines that resume with their memory, was not reached.
+- [Testing level 9, and then its mends](testing/testing-level-9-and-its-mends.md): Three testers took the whole system, and others then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
 - [Tests and documents that gave way](testing/tests-that-gave-way.md): Which weakened tests and promises of 0.8.0 are restored, and what a second reader said of the tests that changed since.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
 - [The floor, stamps and signed reads on real processes](testing/the-floor-stamps-and-signed-reads-on-real-processes.md): A model that wrote none of these tried to break them from the manual, with the command line, release 0.9.0 and a relay of its own. It found no loss and no wrong payment, and two smaller faults.
@@ -984,15 +1028,16 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The scripts that first showed each bug, run on level 8](testing/the-older-cases-on-0100.md): On the release candidate, 76 of the 77 scripts that ran for the bugs of 0.8.0 exit with 0, and the other shows a known issue. So do 16 of 17 for the bugs of 0.9.0, and the other does once it takes the check's mended damage. None showed a loss, a wrong answer or a regression.
 - [The shelf, tried on real processes](testing/the-shelf-on-real-processes.md): A model that wrote none of the shelf killed its nodes, rolled them back and spoiled its stores. No answer was wrong. The scrubber never mended a pack that was cut to no bytes, so a second fault could lose it. `bbb3babc` has the fix.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
+- [K106: three scripts that passed only with their own seed](testing/three-scripts-and-their-seeds.md): Two had shown faults of the nodes, which were mended without the list of finds being told. The third had a premise that held only by luck.
 - [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried the cure of M102 on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
 - [Trying the token and the timelines](testing/trying-the-token-and-the-timelines.md): A model that wrote neither tried both cures on real processes. They held in their own cases, and two ways to undo a rotation are left beside them.
 - [Two hundred vaults, by an outsider](testing/two-hundred-vaults.md): A newcomer set up 200 vaults from the manual at the first try, and got no wrong payment. Seven faults were found and mended, of which the worst called a paid reference `unsigned`.
-- [Two late locks across regions](testing/two-late-locks-across-regions.md): Seeds 2000710345 and 5447 each open a time lock later than the judge allows. Both are open, as Y193 and Y194. Neither opens a lock early.
+- [Two late locks across regions](testing/two-late-locks-across-regions.md): Seeds 2000710345 and 5447 each open a time lock later than the judge allows. They are Y193, which [a higher cap](../rules/soundings.md) has mended, and Y194. Neither opens a lock early.
 - [What 0.8.0 admitted, and what became of it](testing/what-080-admitted.md): Each shortfall that this journal listed at release 0.8.0, with its fix, its test or its limit.
 - [What releases 0.2.0 to 0.9.0 changed, and what their fixes cost](testing/what-each-release-changed.md): The full lists of fixes, additions and gains of each release up to 0.9.0, with the figures and the costs that the changelog used to give.
 - [What gave way on the way to 0.10.0](testing/what-gave-way-in-0100.md): A model that wrote none of the changes read every changed test, judge and promise. No test of a fault was loosened to hide a failure, but six known issues had been closed too early, and three tests and one check cover less.
 - [What is left after 0.10.0](testing/what-is-left-of-level-8.md): Where the main job, the losses, payments, the shelf and the tidying stand against their goals, and what to do next, in order.
-- [What is left of level 9's fixes](testing/what-is-left-of-level-9.md): The open bugs in the order in which to take them, and the checks that have not run.
+- [What is left of level 9's fixes](testing/what-is-left-of-level-9.md): The open bugs in the order in which to take them, the promises that became narrower, and the checks that have not run.
 
 ### Bugs
 
@@ -1015,4 +1060,5 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [X10: A Python test passed only before the cluster's first restart](testing/bugs/x10-a-test-needs-the-first-generation.md)
 - [Y213: a test of backups needed a node that had stopped writing](testing/bugs/y213-a-test-of-backups-needed-a-still-node.md): Fixed in the test. It took for granted that the witness's file does not change between two backups, which a timer of 300 ms had made true.
 - [Y225: three checks of the gate had lapsed](testing/bugs/y225-three-checks-of-the-gate-had-lapsed.md): Fixed in the tests. Moving the gate's key into its token had left three facts untested. Restoring one showed a mistake in the seeded thief (Y226).
-- [Y232: nothing checks an open that the bench drops](testing/bugs/y232-nothing-checks-an-open-that-the-bench-drops.md): Open. The bench drops an open that was not admitted, exits with 0, and does not check that the open had no effect.
+- [Y232: nothing checked an open that the bench dropped](testing/bugs/y232-nothing-checks-an-open-that-the-bench-drops.md): The bench dropped an open that was not admitted, exited with 0, and did not check that the open had no effect. It now checks that, and says how many it dropped.
+- [Y310: the bench took a quota's refusals for broken promises](testing/bugs/y310-the-bench-took-a-quota-for-a-breach.md): On a credential with a quota, `quorate bench` reported violations that were none.

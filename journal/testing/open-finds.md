@@ -9,31 +9,33 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 | Bug | What could be tried |
 |---|---|
 | [Recorded holds](../rules/recorded-holds.md#what-is-left) | Two needless holds are known only from reading: one for a key that is seated again under a full list of revoked keys, and one for a removal whose link the witnesses never got |
-| H14 | Make the pools add up, which would cut each to a quarter. The same memory already holds about 8 times fewer committees than in 0.8.0, by calculation |
+| [H14](../rules/bugs/h14-reserved-proposals-pass-the-budget.md) | Adding up a committee's reports and places was tried and reverted. The file says why |
+| M119 | The front could refuse strangers' approvals by its node's ledger, and take turns by committee |
 | M60, M103, M107 | Each file names a cure or a reason |
 | E42 | A second model agrees that no order is safe in that state. Another protocol could avoid the state, but would stall elsewhere |
-| K3, M94, M128, M86, M63 | [What each cure would need](../fleet/five-stalls-that-stay.md). One cure of K3 was tried, and failed |
-| W3, P45, E39, J23, U3, T12 | No fix has been tried |
-| All under "What other fixes leave" | Each needs a test that is expected to fail, and then a cure or a proof. The file of M60 says why it has no test |
+| K3, M94, M86, M63 | [What each cure would need](../fleet/five-stalls-that-stay.md). One cure each of K3 and M94 was tried, and failed |
+| W3, P45, J23 | No fix has been tried |
+| E39, T12, M108 | Each file says why no order or rule would end it |
+| Every row whose last column says "None" | Each needs a test that is expected to fail, and then a cure or a proof |
 
 ## Seen, but with no test
 
 - After a fleet had resumed with its memory, one `executor --once` [exited with 0 and did nothing](the-last-cures-on-real-processes.md#machines-that-resume-with-their-memory-d2), where it should have told of the loss. The next run met the loss, and nothing was skipped or paid twice. It did not show again in 642 runs over 76 real resumes.
-- With a shelf and a retention, archived records that are destroyed on every replica cannot be computed again once the first pack is pruned. The shelf [misses its goal for CPU at the peak](../speed/the-shelf-at-the-peak.md), and a refill missed its own. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
-- With both stores of a shelf gone, the nodes made about 7,600 failed fetches, most likely in the 10 s of one export. In another run with large payloads, the rate fell to a fifth for 70 s, and nobody has traced why. [The trial](the-shelf-on-real-processes.md#smaller-things) has both.
+- The shelf [misses its goal for CPU at the peak](../speed/the-shelf-at-the-peak.md), and a refill missed its own. [Its entry](../storage/the-shelf.md#what-is-left) has the rest.
+- With a shelf and large payloads, the rate once [fell to a fifth for 70 s](the-shelf-on-real-processes.md#smaller-things) (K112). Nobody has traced or repeated that. Nor has anyone found [which reader made that trial's 7,600 failed fetches](../storage/bugs/k89-smaller-faults-of-the-shelf.md), so some reader may still spin on `busy`.
 - An old copy that is unpacked over a node's data counted in [four narrow cases](../fleet/a-token-names-the-disk.md#an-old-copy-that-is-unpacked-over-the-disk). [Z35](../fleet/bugs/z35-an-old-copy-passed-for-the-disk.md) has narrowed those, and the promises [list what is left](../../docs/promises.md#if-most-of-a-shard-is-rolled-back). The seeds draw only the worst overlay.
 - The independent check's parts for restores and locks missed their 45 s for the final sweep on a busy machine. So had a part on 15 nodes with seed 602369, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause. One such miss was a committee that was held for good, and the check's load now revokes its suspects.
-- In the simulator, opens with references wait for a rotation after a salvage, so a committee that cannot rotate never gets those back.
 - In 2 of 56 runs, full disks took 82 s to free themselves in place of 52 s, probably by one more interval between checkpoints.
 - With every node's reads at 150 ms, 40 readers of a chain of 21 epochs [stalled its whole shard](../clients/bugs/v10-a-veto-waited-for-a-chain.md), probably by reads on the core's thread. A later tester slowed only the data files, and found no stall, though only 2 of 833 reads of the chain were served. So the first trial may also have slowed the node's reads of `/proc`. With eight more tabs of the page over HTTP/1.1, a veto took 17 s.
 - In seed 2000000478, [a time lock opens later](open-seeds.md#a-late-lock-over-distant-zones) than its judge allows.
 - When a zone of 3,000 nodes returned, [one generator of twelve waited 2.8 s](../clients/copies-that-feed-a-stall.md#measured). A leader on a machine that loses 20 to 35% of its time [mostly stays there](../speed/lasting-loads.md#what-is-left), though its syncs take nearly three times as long.
-- After all the voters are wiped, a log that is left only on a node which its shard has moved off is set aside, [unless that node wins their election](../storage/bugs/v10-a-history-on-a-node-that-had-left.md). Its decisions read `interrupted`. That is past the bounds of D, but the bytes exist, so another design could use them. After a timeline is given up such a log is used, [but for two cases that are known from reading](../consensus/the-best-last-resort.md#what-is-left).
+- After a timeline is given up, a log on a node that its shard has left is used, [but for two cases that are known from reading](../consensus/the-best-last-resort.md#what-is-left). K4 in the known issues is [the case of wiped voters](../storage/bugs/v10-a-history-on-a-node-that-had-left.md).
 - Seed 603001992 once stalled past the bounds, but passes at `16625378` and two neighbours. Four older seeds with slow answers have no script: 80019051, 61000807, 73004919 and 320011776.
-- With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered, and in a third 19,625 expired. With M44's checks, a tenant beside a flood of enactments fell from 30 decisions a second to 10, where it had fallen from 25 to 19. All were on a busy machine.
+- With M59's shedding, two overloaded runs approved fewer decisions and left more unanswered, and in a third 19,625 expired. All were on a busy machine.
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.
 - Killing a founder early in its first start once stopped every shard until `--accept-empty`. A later tester killed one founder of three at nine moments, and stopped nothing.
-- Three scripts of the simulator pass only with their own seed, and did so before foundings named a generation. Of seeds 2 to 8, `a_leader_whose_drive_fails_reads_hands_over` fails on seven, `peers_that_have_agreed_still_count_once_they_have_lost_the_entry` on five, and `so_does_one_whose_repair_waits_for_a_replica_that_is_away` on two. Nobody has traced whether the tests or the nodes are at fault.
+- [The testers of the last fixes](testing-level-9-and-its-mends.md#leads-that-nobody-has-followed) each saw something once, and did not trace it: a rekey that ended as `UNKNOWN`, a running node that was inspected as `list_is_older`, and a founding that waited for `--accept-empty`.
+- A lock stands still at 40% packet loss on the node through which it hears the fleet. It did so before the soundings too.
 - The page still shows a raw message for a vote with a read-only token, and its search matches only prefixes (V27).
 - Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.
 - In a chain of three half-connected nodes, the middle one can make no fallback read (Q2). A fleet that an earlier release restored keeps the old names of its zones (A9).
@@ -47,38 +49,32 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - The service lists reports only by committee. So the console's page of alarms shows none, and says so. `rotation alarms` with no name shows only those of pinned committees.
 - The reply to a vote has only the service's clearance, so it names no single cause, and does not know who left in a freeze under 0.9.0.
 - Only an executor can release an approval whose key left in a freeze. A later pardon of that key could end the hold, but every payer and verifier would have to agree.
-- With its shard down, a committee reads `unknown` after a pardon of over 64 held keys, until its next pardon.
 - The [search of the old history](../rules/searching-the-old-history.md) has run only in the simulator and on small fleets, and has not been timed. The checker does not know that a committee reads `frozen` until its search is over. So a seed with a loss at level 7, a standing report and a read just after the upgrade may be faulted for that. None of the fixed seeds is.
 
 ## Known only from reading
 
-- A young shard with a retention can show a gap for the retention until it first archives something, since `KnownTrims::earlier` takes a cohort that archived nothing for one of an older format.
+- A young shard from before 0.8.0 can still [show a gap for the retention](../rules/bugs/k17-a-gap-with-nothing-dropped.md) although nothing was dropped.
 - Dates still judge a rotation after a backup by a release before 0.8.0.
-- A node stays blank while any of its replicas is unsure, so one lost shard can keep it from counting for orders.
-- With any item open, the room that a checkpoint needs is now doubled, which may stall one on a disk with no spare room.
 - If a thief uses up a shared token's rate, a watch whose cursor has expired gives only the alarms of open proposals.
-- A stop that the gate answers with a hold, or a decision that ends before any inbox is told of it, waits for the relay's [search every 30 s](../payments/bugs/y135-a-stop-during-the-gates-restart.md).
-- A promise of the gate loses its approvers if the gate of 0.10.0 rewrites it.
-- A new relay whose entry node is of 0.10.0 does not move on to another node.
 - Four silent shards that each have a backlog [hold up a single run of a signer](../clients/bugs/y114-a-silent-shard-held-up-a-single-run.md) for one timeout.
 - A payer's `exec` comes after the last check of its permit, so it [starts late](../clients/one-launch.md) if the program, its interpreter or an entry of `PATH` lies on a stalled volume. A launch that waits for such a volume also holds up the daemon's other committees.
-- After history was lost in a fleet with no retention, `fleet status --healthy` never passes, although the manual's steps wait for it.
-- A lost pack that lists others is reported only for its own entries.
-- With no shelf, a damaged archive stays unrepaired if all replicas have the empty marker.
-- `--allow-gaps` may pass a second resume in one run.
 - Under systemd's `ProtectProc`, a reboot would not clear the record of a payer's try.
-- `verify --at` trusts an export's gaps, which are unsigned.
-- A restore into renamed zones keeps `leading_zones` that name no zone, and `cluster restore --shelf` accepts a wrong key.
-- `quorate disk inspect | head -1` panics.
-- A damaged entry that was never committed [keeps its replica closed](../storage/bugs/y182-a-shelved-entry-is-not-lent.md#what-is-left-y214) once the peers have shelved the one in its place.
-- Beside the cases of its row, [Y205](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left) has two more. A node with no roster can be given a copy's ledger of the fleet committee, and `--give-up-timeline` for one shard keeps the copy's other ledgers.
+- A damaged entry that was never committed [keeps its replica closed](../storage/bugs/y182-a-shelved-entry-is-not-lent.md#y214-the-checksums-are-lost-too) once the peers have shelved the one in its place.
+- An expired, damaged archive file behind a hollow base stays damaged if all peers have dropped it and the retention was lifted.
+- A new machine's template has no `shelf_file`, and `can-stop --wipe` does not mind the last nodes that have one.
+- A sweep keeps waiting for a prepared node after its contact is dropped, until its leader restarts, since `Poll::named` only grows.
+- A deadline that fast clocks had allowed is still taken where only two replicas run and one stays fast (K43).
+- A retention's clock stops during its read of the roster at each step, which by calculation is a few percent across regions.
+- A certificate that the retention drops within its generation keeps its share of the gate's limits until its deadline.
+- A gate's record that is replaced within one pulse, with no call failing, leaves `/healthz` good for up to 2 s.
+- A vault that changes to another gate can get a false `never` for a reference that was freed and opened again.
 - A proxy that both repeats a POST and passes `Connection` on unchanged [would bring Z51 back](../clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md). None of nginx, HAProxy and Caddy does. A proxy that holds a gRPC response's head until its first message could hold writes up.
-- A balancer can still [strip a proof or forge a refusal](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md), which a feed tells as a gap. A reader that allows gaps then skips that approval.
+- Watches and inboxes are unsigned, so a balancer can still [narrow them with another token](../clients/bugs/y209-a-narrower-token-hides-a-committee.md).
+- The libraries' payer asks the feed only after the attestation, so it is slower than the executor on a slow link.
 - If two gates shared a key's file under 0.10.0, a false `never` from that time is [vouched anew](../payments/bugs/z5-two-gates-pay-twice.md) under the token's key.
 - A stopped decision whose payload is no transfer is [sealed only under a key of the token](../payments/bugs/y217-an-upgraded-gate-dropped-a-stop.md). A gate [stays unhealthy](../payments/bugs/y223-the-gates-upgrade-paid-nothing-for-a-time-lock.md) for a vault that has moved to another gate and kept its policy.
-- At [the collector's window](../fleet/links-go-down-once.md#a-window-at-the-collector), three things can each wait for eight seconds: a freeze in a shard that is storming, a shard with two links while others keep sending lone ones, and any wave whose collector reaches the leaders but not its tree.
+- At [the collector's window](../fleet/bugs/y280-three-waits-at-the-collectors-window.md), an expiry, or a revocation that does not freeze, still queues behind its shard's links.
 - A witness's store of over 5 GB is [still read without pause](../speed/bugs/y189-every-witness-reread-its-store-twice-a-minute.md), which 3,000 nodes would reach after about a week at the peak.
-- The Python and TypeScript clients retry a shed open until their timeout, and take 3 s to leave a silent node.
 - [C1, N1 to N3, P28 and Y15](../clients/payments-still-at-risk.md#limits-that-the-manual-states) are unchanged.
 
 ## Not tried
@@ -86,6 +82,10 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - The fix of [an empty pack](the-shelf-on-real-processes.md#the-find-an-empty-pack-was-never-mended) on real processes, or against S3. Nor has an executor's record of its tries (C7) run under a real systemd unit.
 - Nobody but their authors has tested the fixes of Y103, Y131 to Y137, Y141 to Y145, Y147, Y151 to Y154, Y163 and Z71, the page's fix of Z54, or the Python and TypeScript sides of Z1 and Z13. Many first fixes of 0.11.0 had regressions or ways round, so expect some here.
 - The probe, through a balancer, of an old node that is cut off but alive.
+- The [leads of the last testers](testing-level-9-and-its-mends.md#leads-that-nobody-has-followed).
+- With an open decision whose entry is only on the shelf, and both stores down: the gate, a signer, an inbox and a list with payloads.
+- The rule for a client's full window (Y241) beside a dead shard, in a storm, on a far connection with 55,000 requests a second, or under a bulk open of 100,000 on a slow node.
+- No seed draws newcomers with blank disks, or a rollback that `node.peers.progress` would notice.
 - `--give-up-timeline` during the upgrade, a shard's loss in a partial pardon, and a power cut while the index of references is made anew.
 - No seed draws a shard with no room for proposals. M93's rule was not measured for false alarms, and the floods that found M60 were not measured again.
 - No tester has run the fixes of M81, M103, M106, M107, M110, M116, M120, M125, M126, the rest of M77, or the last mend of E22. Those of M8, M58, M67, M90 and M93 ran only under related faults. Testers found regressions in many other fixes, so expect some here.

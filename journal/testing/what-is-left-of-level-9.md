@@ -1,37 +1,81 @@
 # What is left of level 9's fixes
 
-> The open bugs in the order in which to take them, and the checks that have not run.
+> The open bugs in the order in which to take them, the promises that became narrower, and the checks that have not run.
 
-The [known issues](../../docs/known-issues.md) have the symptoms, a [table](known-issues-by-id.md) leads there from each id, and the [open finds](open-finds.md) have the leads. All testers and fixers were models.
+The [known issues](../../docs/known-issues.md) have the symptoms, a [table](known-issues-by-id.md) leads there from each id, and the [open finds](open-finds.md) have the leads. [The last testers](testing-level-9-and-its-mends.md) found new bugs in every group of fixes that they took. All testers and fixers were models.
 
 ## Open bugs
 
 | Kind | In order |
 |---|---|
-| Losses and wrong answers | Y172, Y209, Z53's old payer, Y205, Y206, and what is left of Y111, Y112, Z35, Z38 and Z50 |
-| Stalls that this level's fixes brought | Y241, Y233, Y161, Y162, Y171, Y234, Y173, Y174, a log that grows once both stores have lost a pack (Z31), and what is left of Y218 and Y240 |
-| Other stalls | Z40, Z59, Z60, Z74 to Z76, Y104, Y105, Y113, Y122, Y214, Y194, Y193 |
+| Losses and wrong answers, with a fix left to try | Y362, Y363, Y370, K12, K33 at the gate, Z53's old payer, and what is left of Y267, Y205, Y111, Z6, Z35 and Y250 |
+| The same, past the bounds or with an argument that no cure exists | K2, Z4, Z38, Z50, K108, K4, K22 to K26, K30 |
+| Stalls that this level's fixes brought | Y286, Y360, Y361, a log that grows once both stores have lost a pack (Z31), Y233, Y234, and what is left of Y241, Y161, Y162, Y218 and Y240 |
+| Other stalls | Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
+| A thief or a tenant delays the others | Z7, M119, M60, M103, M107, M110, H14, V10, W3, P45, J23, T12, E39 |
 | Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's return (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
-| Misleading words and missing checks | Y232, Y230, Y231, Z61, Y156, Y157, and four faults of Z19 |
+| Needless refusals and holds, and missing words | M22, Y371, M108, K47, K15, K103, K74, Z14, Z61, Z19 |
 
 These have a next step that is already known:
 
 | Bug | Next step |
 |---|---|
-| [Y209](../clients/bugs/y209-a-narrower-token-hides-a-committee.md) | The node signs a hash of the nonce and the token on a page that it has cut down |
-| [Y241](../speed/bugs/y241-an-old-client-drowns-new-nodes.md) and [Y233](../speed/bugs/y233-votes-wait-longer-in-an-overload.md) | Two rules of the ceiling on opens each delay the first refusals, and calm loads need both. Give the model of an overload a client that sends its votes again, and try the Python and TypeScript clients |
-| [Z53's old payer](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md) | Foundings that need a stamp wait for `finish-upgrade` |
-| [Y205](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left) | In a running fleet, the shard's leader could tell a copy from a node that lagged. After a power cut no design can, by a twin that no test runs |
-| [Y193 and Y194](two-late-locks-across-regions.md) | Raise a short lock's cap, and log the step before a handover |
-| [K79](../clients/bugs/k79-opens-wait-in-the-client.md) | The ceiling on opens must be the leader's |
+| [Y370](../clients/bugs/y370-a-damaged-proof-passes-for-a-gap.md) | Fetch the certificate by itself, and wait if that cannot be read either |
+| [K12](../clients/wrong-payments-by-design.md#the-withdrawn-payment) | A withdrawal keeps its reference against the same payload, within its epoch |
+| [K33](../clients/bugs/k33-a-reported-leaver-was-paid.md) | Sign the reported keys in the attestation |
+| [Z53's old payer](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md) | The cure was built and reverted, since 12 fixed seeds never finish their upgrade. It needs a simulated operator who does, and a second reading of that |
+| [Y111](../clients/bugs/y111-payers-pay-on-after-a-resume.md) | One signature covers both the committee and the bookmark |
+| [K23](../rules/choices-past-the-bounds.md#a-wait-would-be-safe-and-is-not-given) | One condition in `check_stamp`, at the price of foundings during the upgrade |
+| [Y194](two-late-locks-across-regions.md) | Log the step before a handover |
+| [M94](../fleet/bugs/m94-a-gate-is-slow-past-deaf-nodes.md) | Try the failed cure again, with the relay's suspicions kept apart from the host's |
+| Y198 | A refusal that says "revoked" could be final, since such a key never gets a seat again |
+| [K79](../clients/bugs/k79-opens-wait-in-the-client.md) | The ceiling on opens must be the leader's. The real figures predate Y241's fix |
 | [Z84](../speed/bugs/z84-a-large-fleet-is-slow-to-be-ready.md#on-100-machines) | Profile a replica's start beside nodes that are already up. Under load, [try a start without fallback reads](../fleet/three-thousand-at-level-9.md#leads-from-the-last-runs) |
 | The witnesses' CPU | [Code in huge pages](../speed/what-a-wake-costs.md#tried-and-not-kept) saves 8% of their loops, and a further halving needs one witness for each machine |
 | [K81](../speed/the-mark-in-the-second-wave.md#five-real-nodes-against-090) | Sealing only after a slow gate meets the goal, but holds up the first rotation's committee when the disks slow down |
 
-Y156, Y157, Y161, Y162, Y171 to Y174, Y193, Y194, Y205, Y206, Y230 to Y234 and Y241 have no test that is expected to fail. Nor do the other rows whose last column says "None". The older bugs that only the journal admits have not been taken up, and neither have the three fault tests that pass only with their own seed.
+### With no test that is expected to fail
+
+- Wrong answers and losses: Y362, Y363, Y370 and the rest of Y250.
+- Stalls and refusals: Y286, Y360, Y361, Z74, Y371, Z2, Z76, Y234, and the rests of E22, J27, Y321, Y161, Y162, Y241, Y218, Y240, Z60, U3, M77 and Z19.
+- The rows of speed: Z80 to Z84, K78, K80, K81, V12's waits, V18, Y183 and lossy links. So is the console's part of Z61.
+
+### Only weighed on paper
+
+No fix was built for these, so none counts as a real attempt that failed.
+
+| Bugs | The argument |
+|---|---|
+| K11, K12, K14, K18, K36, K42, K98 | [Payments that were called wrong by design](../clients/wrong-payments-by-design.md) |
+| K15, K23, K30, K47, K74, K103 | [Where waiting is safe in both executions](../rules/choices-past-the-bounds.md) |
+| K5, K41, K73 | [Where a wait was weighed](../storage/bugs/k41-waits-that-were-weighed.md) |
+| Z50, E39, T12, M108, Y194 | Each bug's own file |
+
+K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K104 were not taken up, and neither was [K112](open-finds.md#seen-but-with-no-test).
+
+## Promises that became narrower
+
+| Promise | What changed |
+|---|---|
+| D | Once a disk has run short, the payload and the certificate of a decision that has been open for longer than the shelf's window need a store ([Z40](../storage/bugs/z40-an-open-decision-filled-the-disks.md)). Before, that disk filled |
+| The gate's `never` | A record that has replaced a lost one never vouches it ([Z4](../payments/bugs/z4-a-paid-reference-was-vouched-never-paid.md)). Its stopped and lapsed transfers read `unknown` for good |
+| Recovery with no operator | If most disks go back unnoticed and the power fails, a minority with the newest records [no longer heals the fleet by itself](../consensus/a-census-of-the-disks.md#cost) |
+| A member's power | Any one member can hold a leaver's unpaid approvals until a pardon ([K33](../clients/bugs/k33-a-reported-leaver-was-paid.md)) |
+
+## Fixes that no second tester has tried
+
+- K17, K43's new wait, K100, K111, K117, Y257's vouchers, and the last mends of Y111 and Y112, which need a resume with memory.
+- Y260, Y261, Y231, Y290, K92, Y234, Y299, and Y320 to Y322.
+- Y280 to Y282, and the collector's window itself, which need over 1,150 nodes.
+- From before: Y134, Y136, Y103, Y183, Y190, Y240, Z71, V33, the page (Z54), and Z13 in Python and TypeScript.
 
 ## Changes that nobody else attacked on paper
 
+- The mends of Y266 to Y268, which let only an order spare silent nodes, and the mark after an expiry (Y288).
+- The mends of the collector's window (Y280 to Y282), the wait of a deadline (K43), and a roll call's late answers (Y299).
+- The spare room that only a node's own writes draw on (M113), the step back in a store's recovery (Y322), and a node of 0.9.0 that never met its fleet (Y321).
+- The remembered reads of a down shard and the pool for attested voters (Y161, Y162), the rate of large checks (K52), and stops that pass a full node (Z7).
+- A client's full window as a sign of overload (Y241), a signer's turns (Z59), and a payer's memory of the reports (Y283, Y284).
 - A leader's handovers and the excuse for stolen time (Z81, K80).
 - The scouts, and the router's fewer copies and probes (Y198). They touch the doubt on which promise R rests.
 - The payers' question for a loss, and the watch's three tests for one (Y111, Y112).
@@ -42,29 +86,26 @@ Y156, Y157, Y161, Y162, Y171 to Y174, Y193, Y194, Y205, Y206, Y230 to Y234 and Y
 - A follower that hears only of stable commits, a witness that dozes through its writes, and the ping in a relayed call.
 - The mark that waits for an announcement (`c5da6873`).
 
-[The collector's window](../fleet/links-go-down-once.md#a-window-at-the-collector) was attacked only after it had been built. One of the four points is mended, and the [open finds](open-finds.md#known-only-from-reading) have the other three.
-
 ## Tests that now cover less
-
-A second model found the first three weaker than the tests that they replaced. They need their cases back.
 
 | Test | What it lost |
 |---|---|
-| That a starved node leads nothing (`388c1652`) | It demands 300 ms only of a busy leader. Y234 is the other case |
-| The test of Z82 | The case with no stall |
-| The test of Z73 | The case with no leading zones |
 | The history checker's lease of expiries | It allowed 50 ms for each shard, and now the promised second. That is looser under 20 shards |
+| The judge of foundings | It [excuses two more cases](open-seeds.md#the-sweeps-of-0110), in which a founding cannot have run twice |
+| The test of Y230 | It checks no advice if the shard has already left the node |
 
 ## Checks that have not run
 
 - `audit/run`, whose four failures on a busy machine are still not traced. It takes forty minutes of a quiet machine.
-- All the planted bugs together, and any large sweep of seeds. One of 400 fresh seeds failed at `0ed410a4`, which is Y193.
-- No second tester has tried Y134 to Y137, Y103, Z71, the page (Z54), or Z1 and Z13 in Python and TypeScript.
-- Y181, Y182, Y197, Y198 and V33 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
-- No tester has taken Y123, Y182, Y183, Y190, Y217, Y218, Y223, Y240, V33 or the collector's window. No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate).
-- Five nodes beside 0.10.0 on a quiet machine, for their CPU. [The one comparison](../speed/what-a-wake-costs.md#five-nodes) could not show a difference under 15%.
+- All the planted bugs together, and a large sweep of seeds on the last fixes. [The last sweep](open-seeds.md#the-sweeps-of-0110) ran before them.
+- A tester's record of clients' requests against every promise, after the last fixes.
+- V32, V33, K17, M126, Y105, Y197, Y214, Y280 to Y282, Y299, Y322 and Y331 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
+- The spare room on ext4 or XFS. It has run only on tmpfs.
+- The floods that found M60, since its checks have a rate.
+- No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate), though a tester did.
+- Five nodes beside 0.10.0 on a quiet machine, for their CPU. [The one comparison](../speed/what-a-wake-costs.md#five-nodes) could not show a difference under 15%. The peak has not been measured since the last fixes.
 - The gate's rate in a release build, now that its token signs three times for each transfer.
-- 3,000 nodes on one machine or on quiet ones, and the comparison of ledgers (Y101) by itself at that size.
+- 3,000 nodes on one machine or on quiet ones. The comparison of ledgers (Y101) has not run by itself at that size, the census not at all, and dense soundings on at most 90 nodes.
 - A far client in a real overload, since it has lost the slow window (Y240).
 - No cost is measured across regions, and no long time lock there. The window is expected to pass only 150 rotations a second there.
 - The detours on [small machines](../speed/crowding.md), since a node reports crowding later.
@@ -72,6 +113,8 @@ A second model found the first three weaker than the tests that they replaced. T
 ## First cases that no longer run as written
 
 Every case that sets up a gate must now leave `keys` out of `gate.toml`, run `quorate-gate key` after `init`, and sign with `-k 'command:quorate-gate member'`. The case of Z53's feed must expect the reader to fail, and that of Y123 must refill the node as its log advises.
+
+A case that puts back a snapshot from the same run, and wants it to go unnoticed, must also copy or delete `node.peers.progress`.
 
 Four of the vault's first cases passed when their own fix landed, and now stop before their verdict. They need adapting, and the seeded thief covers their rules meanwhile.
 

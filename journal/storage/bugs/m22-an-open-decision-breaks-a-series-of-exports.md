@@ -20,4 +20,4 @@ It then states no gap, and claims to be complete only from where the retention e
 
 **An end that cuts nothing off (K96).** A quiet committee's series failed on other committees' history. Now the exporter looks whether any decision lies after `--until`, and writes no end into the file's first line if none does. The next export then judges by the bookmark alone. The last line still has the period, and 0.10.0 reads the file, as it would not one with a new field. It costs one more read. `such_a_series_outlasts_the_retention_of_another_committees_decisions` was expected to fail, and now passes.
 
-`so_it_does_if_its_end_has_cut_off_a_decision_that_is_kept` is what is left, and is expected to fail. A cure needs the end of the gap for each committee.
+`so_it_does_if_its_end_has_cut_off_a_decision_that_is_kept` is what is left, and is expected to fail. A cure needs the end of the gap for each committee. So does [Y371](y371-a-neighbours-decision-breaks-a-quiet-series.md), in which the neighbour goes on deciding after the export.
