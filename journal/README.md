@@ -11,7 +11,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A revoked key's approval waits for the deadline](rules/deferred-votes.md): From level 8 such a vote is logged, but counted only if the decision would otherwise expire. To every client the network seems to have delayed it, so P4 keeps its words (T14).
 - [Passkeys, wallets and batches: an envelope inside the signature](rules/envelopes.md): A signature is 64 bytes and then an optional envelope. `PublicKey::verify` judges all of it from the key and the message alone, so no request, layout or caller gained a field.
 - [A true signature behind a forged one](rules/forged-votes.md): A true signature behind a forged one.
-- [How a lock's clock judges the fleet](rules/judging-the-fleet-apart.md): A moment counts if the shard answers within a second, and the fleet is heard within a second. How long a read or a gate takes no longer matters. [Soundings](soundings.md) have since replaced its reads, and raised its cap.
+- [How a lock's clock judges the fleet](rules/judging-the-fleet-apart.md): A moment counts if the shard answers within a second, and the fleet is heard within a second. How long a read or a gate takes no longer matters. Soundings have since replaced its reads, and raised its cap.
 - [No key leaves in a freeze without being revoked](rules/leavers.md): Payers always hold for a key that left in a freeze, and level 8 refuses such a rotation. `--routine` is gone (T1).
 - [A loss stands as a report](rules/lost-reports.md): After a restore, the service refuses each committee's next thaw until a quorum signs a pardon of `lost`.
 - [Named rules: clauses in the epoch, chosen at the open](rules/named-rules.md): An epoch has a threshold or named rules. A decision names one, a single `Jury` counts it everywhere, and a decision without a rule has no more bytes than before.
@@ -967,7 +967,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y183: since 0.10.0, a founding takes twice the waves](speed/bugs/y183-a-founding-takes-two-gates.md): Fixed. Each new shard had a second record witnessed just after its first ones, when the nodes had stopped resting.
 - [Y189: every witness read its whole store back twice a minute](speed/bugs/y189-every-witness-reread-its-store-twice-a-minute.md): Mended. In a fleet of over 64 nodes, passes over the witness's store now lie up to ten minutes apart.
 - [Y190: a new leader's first gate queued behind a storm](speed/bugs/y190-a-new-leader-queued-behind-a-storm.md): Mended before any release. That gate now passes the collector's window at once.
-- [Y233: in an overload, votes wait three times as long as in 0.10.0](speed/bugs/y233-votes-wait-longer-in-an-overload.md): Mended in part, with [Y241](y241-an-old-client-drowns-new-nodes.md). The votes of an overload's first opens still wait longer.
+- [Y233: in an overload, votes wait three times as long as in 0.10.0](speed/bugs/y233-votes-wait-longer-in-an-overload.md): Mended in part, with Y241. The votes of an overload's first opens still wait longer.
 - [Y234: a starved leader with little to do can stay for over eight seconds](speed/bugs/y234-a-starved-leader-with-little-to-do-stays.md): One likely cause is mended, but the long stay did not show again, with or without that. So it stays open.
 - [Y241: under a client of 0.10.0, overloaded nodes let decisions expire](speed/bugs/y241-an-old-client-drowns-new-nodes.md): If a host stole time from overloaded nodes, 10 to 20% of the decisions that they accepted from a Rust client of 0.10.0 expired. The overload lay in the client, behind its window, and the nodes now take a full window for a long wait. That ended the expiries in four real runs of five.
 - [Z80: nearly every expiry makes every node sync](speed/bugs/z80-every-expiry-makes-every-node-sync.md): Fixed at level 9. A lease that was taken after an expiry seldom covered the shard's next one. At the peak, nodes with no replica took 67 of 98 cores.
@@ -1032,7 +1032,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried the cure of M102 on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
 - [Trying the token and the timelines](testing/trying-the-token-and-the-timelines.md): A model that wrote neither tried both cures on real processes. They held in their own cases, and two ways to undo a rotation are left beside them.
 - [Two hundred vaults, by an outsider](testing/two-hundred-vaults.md): A newcomer set up 200 vaults from the manual at the first try, and got no wrong payment. Seven faults were found and mended, of which the worst called a paid reference `unsigned`.
-- [Two late locks across regions](testing/two-late-locks-across-regions.md): Seeds 2000710345 and 5447 each open a time lock later than the judge allows. They are Y193, which [a higher cap](../rules/soundings.md) has mended, and Y194. Neither opens a lock early.
+- [Two late locks across regions](testing/two-late-locks-across-regions.md): Seeds 2000710345 and 5447 each open a time lock later than the judge allows. They are Y193, which a higher cap has mended, and Y194. Neither opens a lock early.
 - [What 0.8.0 admitted, and what became of it](testing/what-080-admitted.md): Each shortfall that this journal listed at release 0.8.0, with its fix, its test or its limit.
 - [What releases 0.2.0 to 0.9.0 changed, and what their fixes cost](testing/what-each-release-changed.md): The full lists of fixes, additions and gains of each release up to 0.9.0, with the figures and the costs that the changelog used to give.
 - [What gave way on the way to 0.10.0](testing/what-gave-way-in-0100.md): A model that wrote none of the changes read every changed test, judge and promise. No test of a fault was loosened to hide a failure, but six known issues had been closed too early, and three tests and one check cover less.

@@ -1,6 +1,6 @@
 # How a lock's clock judges the fleet
 
-> A moment counts if the shard answers within a second, and the fleet is heard within a second. How long a read or a gate takes no longer matters. [Soundings](soundings.md) have since replaced its reads, and raised its cap.
+> A moment counts if the shard answers within a second, and the fleet is heard within a second. How long a read or a gate takes no longer matters. Soundings have since replaced its reads, and raised its cap.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Two late locks across regions
 
-> Seeds 2000710345 and 5447 each open a time lock later than the judge allows. They are Y193, which [a higher cap](../rules/soundings.md) has mended, and Y194. Neither opens a lock early.
+> Seeds 2000710345 and 5447 each open a time lock later than the judge allows. They are Y193, which a higher cap has mended, and Y194. Neither opens a lock early.
 
 A model traced them by logging each step of the lock's clock. Neither seed has a wave that goes by the collector. Both also fail without the seals behind a slow gate, and without the early end of a slow step. Whether 0.10.0 has such seeds was not tried.
 

@@ -1,6 +1,6 @@
 # Y233: in an overload, votes wait three times as long as in 0.10.0
 
-> Mended in part, with [Y241](y241-an-old-client-drowns-new-nodes.md). The votes of an overload's first opens still wait longer.
+> Mended in part, with Y241. The votes of an overload's first opens still wait longer.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes between 0.10.0 and 0.11.0.
 
