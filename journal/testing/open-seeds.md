@@ -292,6 +292,14 @@ For 2100021323 we first blamed the judge, which allows nothing for distance, and
 - A founding with no stamp, in the generation that first acknowledges it, if the faults have never gone past the bounds of its shard. Only a loss can take a founding away. The judge used to ask for generation 0, but a mere restart raises that number too. Within the bounds, a founding that vanishes is a breach of P1, which the checker judges.
 - A committee whose true chain was sent as a proof since the last restore, and not refused. The proof brings it back, and its founding is then answered as any retry is. That was 2000105842.
 
+**The second sweep,** at `f1f750e1`, has these cures but that of Y299. Four of its first 7,000 seeds failed, of which 6,000 were from 2200000000 and 1,000 from 3200000000.
+
+| Seeds | Whose fault | Cause | What became of it |
+|---|---|---|---|
+| 2200002544 | Product, a wrong answer | A history named a loss that had not happened. A node was ready while a replica still said that it had lost its log | Mended, as [Y323](../consensus/bugs/y323-ready-while-it-still-admitted-a-loss.md) |
+| 3200000421, 3200000737 | Product | A pack that both stores had lost could not be made again, since the retention had dropped its first entries | Open, as [Y324](../storage/bugs/y324-a-lost-pack-that-the-retention-has-cut.md) |
+| 2200005034 | **Not traced** | After most of the fleet had gone back, a report was refused as `name_taken`. The checker knows that refusal only for a founding | Our guess is that a rival genesis had taken the name, which would make the refusal right |
+
 ## Three seeds of 0.4.0
 
 Of 100,000 seeds at `ea2da43`, three failed. That commit is not in the history, so for four releases we held that they could not be replayed, and that one may have been a wrong answer.

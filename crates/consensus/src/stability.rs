@@ -169,13 +169,16 @@ pub(crate) struct Claimant {
     writes: VecDeque<(u64, (Position, Index))>,
     /// Whether an acceptance, or the end of a loss, has yet to be written.
     has_unwritten_news: bool,
+    /// While the disk may say that the log is lost, the first write that no longer does, or the highest number.
+    loss_ends_with: Option<u64>,
 }
 
 impl Claimant {
     pub fn new(mut claims: Claims, log: &Log) -> Self {
         claims.unclaimed = claims.unclaimed.map(|end| end.min(log.last()));
         let durable = (Position::default(), log.reach(claims.committed));
-        Self { claims, durable, writes: VecDeque::new(), has_unwritten_news: false }
+        let loss_ends_with = (claims.unclaimed == Some(LOST)).then_some(u64::MAX);
+        Self { claims, durable, writes: VecDeque::new(), has_unwritten_news: false, loss_ends_with }
     }
 
     /// Notes that this sure replica holds `entry`, which is of the present term.
@@ -207,6 +210,11 @@ impl Claimant {
         self.claims.are_lost()
     }
 
+    /// Whether a restart could still find the mark of a loss.
+    pub fn has_loss_on_disk(&self) -> bool {
+        self.loss_ends_with.is_some()
+    }
+
     pub fn wants_write(&self, log: &Log, for_record: bool) -> bool {
         self.has_unwritten_news || for_record && log.reach(self.claims.committed) < log.commit()
     }
@@ -227,12 +235,16 @@ impl Claimant {
         self.claims = self.claims(log);
         self.claims.unclaimed.take_if(|_| sure_in == Some(self.claims.committed.term));
         self.has_unwritten_news = false;
+        if self.claims.unclaimed != Some(LOST) {
+            self.loss_ends_with = self.loss_ends_with.map(|it| it.min(sequence));
+        }
         let accepted = self.claims.accepted.last().copied().unwrap_or_default();
         self.writes.push_back((sequence, (accepted, log.reach(self.claims.committed))));
         self.claims.clone()
     }
 
     pub fn finish_writes(&mut self, through: u64) {
+        self.loss_ends_with.take_if(|it| *it <= through);
         while let Some((_, durable)) = self.writes.pop_front_if(|write| write.0 <= through) {
             self.durable = durable;
         }

@@ -97,6 +97,12 @@ impl Raft {
         self.local.sure
     }
 
+    /// Whether it could tell an election that it has lost its log. A sure replica can until it has recorded that the
+    /// entry which admitted it is committed.
+    pub fn admits_a_loss(&self) -> bool {
+        self.local.claimant.has_loss_on_disk()
+    }
+
     /// Whether it leads by a unanimous election in which a quorum had been sure since they started,
     /// but could not reach each other. Such an election has lost no committed entry.
     pub fn had_intact_quorum(&self) -> bool {

@@ -109,3 +109,33 @@ fn disks_that_are_lost_in_turn_are_no_loss() {
         script.ended(ASKED, "another", Choice::Approve);
     }
 }
+
+/// Y323. A wiped replica counts once it holds a winner's first entry, but says that it has lost its log until it
+/// knows of that entry's commit. A second replica restarts at each moment of its catch-up.
+#[test]
+fn a_second_disk_that_is_lost_as_soon_as_the_first_node_is_ready_is_no_loss() {
+    for (seed, after_ms) in (0..).zip((0..600).step_by(4)) {
+        let scenario = Scenario { latency_ms: 40, sync_ms: 10, ..Scenario::calm(7, 3, 1) };
+        let mut script = Script::seeded(scenario, seed);
+        script.world.sleep(1000);
+        let replicas = script.replicas(ASKED);
+        let [restarted, second, wiped] = replicas[..] else { panic!() };
+        script.cut_power(&[wiped]);
+        script.wipe_disks(&[wiped]);
+        script.start(&[wiped]);
+        script.world.sleep(after_ms);
+        script.cut_power(&[restarted]);
+        script.world.sleep(1000);
+        script.start(&[restarted]);
+        let began_at = script.world.now();
+        while !script.world.metrics(wiped).is_some_and(|it| it.ready) {
+            assert!(script.world.now() < began_at + 30_000, "seed {seed}: it is never ready");
+            script.world.sleep(1);
+        }
+        script.cut_power(&replicas);
+        script.wipe_disks(&[second]);
+        script.start(&replicas);
+        let gaps = script.gaps(ASKED);
+        assert!(gaps.iter().all(|it| it.cause != GapCause::Loss), "seed {seed}: {gaps:?}");
+    }
+}
