@@ -78,7 +78,7 @@ fn a_node_that_has_run_release_0_9_and_never_met_its_fleet_needs_no_migration() 
     }
     sh(r#""$new" cluster start --dir . 0 1 2 3; "$new" fleet status --wait 5min
         "$new" fleet add joining.json -k fleet/operator.key -y
-        "$new" fleet status --healthy --wait 5min"#);
+        "$new" fleet status --healthy --wait 5min; "$new" cluster down --dir ."#);
 }
 
 /// The list names another directory, which may hold data of level 6.
