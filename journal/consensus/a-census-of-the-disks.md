@@ -21,21 +21,23 @@ All but the last were weighed by reading.
 ## The rule
 
 1. Five seconds after some ledger has grown, the roster's first sure witness asks who has all its witnessed heads on disk. Each other witness waits five seconds for the one before it, and all rest for a minute once they hear the question.
-2. After three seconds it tells everyone the heads and the holders. Each witness stores that beside its orders, so `--give-up-timeline` drops it.
-3. A [comparison](comparing-a-start.md) names those heads. A node objects if it lacks one, unless it is blank or has given that shard up.
-4. While a majority of the roster was counted and objects, the holder passes nothing on, and the status says `FORKED`.
+2. After three seconds it tells everyone the heads and the holders. Each witness stores that, with up to two earlier censuses for the nodes that this one has missed. They lie beside its orders, so `--give-up-timeline` drops them.
+3. A [comparison](comparing-a-start.md) names those heads. A node objects if it lacks one that it was counted with, unless its disk is another or it has given that shard up.
+4. While a majority of every roster in use objects, the holder passes nothing on, and the status says `FORKED`.
 
 Each such node has had the records synced, so most of the fleet's disks are not what they were. No faults within the bounds do that. A blank node is not counted, since it may yet go back to its own disk.
+The first version had [three faults](bugs/y360-faults-of-the-census.md).
 
 ## Cost
 
-By calculation, a busy fleet of any size pays two waves and one write of each witness a minute, and an idle one nothing. The write has about 35 bytes for each shard, and a bit for each node. No answer waits for any of it, so regions add nothing. No run had 3,000 nodes.
+By calculation, a busy fleet of any size pays two waves and one write of each witness a minute, and an idle one nothing. The write has about 35 bytes for each shard, and two for each node. The shards' part counts up to three times while nodes are down. No answer waits for any of it, so regions add nothing. No run had 3,000 nodes.
 
 If most disks go back unnoticed and the power fails, a minority that has the newest records no longer heals the fleet by itself. The operator must choose it.
 
 ## What is left
 
 - The copy has half of the disks or more. [The twin](a-copy-that-wins.md#the-twin) then holds.
+- So many of the copy's nodes were down from its start that the counted ones, less its disks, are no majority.
 - The copy stopped before its census. That comes seconds after a boot, and up to a minute after a resume with memory.
 
-`denials.rs` has a test for each that is expected to fail. Its seeded test draws the fleet, the copy's disks, a resume or a boot, and the side that is kept. The planted bug is `timelines-take-no-census`.
+`denials.rs` has a test for the first and the last that is expected to fail. Its seeded test draws the fleet, the copy's disks, a resume or a boot, and the side that is kept. The planted bug is `timelines-take-no-census`.

@@ -128,14 +128,20 @@ impl Client {
         let mut view = of_kind!(answer?, Reply::Fleet(view) => *view)?;
         let missed = view.down.iter().find(|node| !view.network.written_off.contains(node));
         let (Some(&missed), None) = (missed, self.via) else { return Ok(view) };
-        let heard = view.reports.iter().map(|it| it.node).filter(|node| *node != served_by);
+        // A node on an empty disk may know neither where the shards are, nor the epoch for an order.
+        let is_blank = view.reports.iter().any(|it| it.node == served_by && it.blank);
+        let heard = view.reports.iter().filter(|it| it.node != served_by);
+        let has_others = heard.clone().any(|it| !it.blank);
+        let heard = heard.filter(|it| !it.blank || !has_others).map(|it| it.node);
         let other = heard.choose(&mut rand::rng()).unwrap_or(missed);
         let client = self.via(other).with_deadline(SECOND_OPINION.min(self.deadline));
         if let Ok(Reply::Fleet(second)) = client.call(Request::Fleet).await.answer {
             // The first may be cut off, and its old map must not borrow the others' reports.
-            let standing = |it: &FleetView| (it.network.roster_version, it.reports.len());
+            let standing = |it: &FleetView, is_blank: bool| {
+                (it.network.roster_version, it.reports.len(), it.order_epoch.is_some(), !is_blank)
+            };
             let mut second = *second;
-            if standing(&second) > standing(&view) {
+            if standing(&second, !has_others) > standing(&view, is_blank) {
                 std::mem::swap(&mut view, &mut second);
             }
             let FleetView { reports, order_epoch, .. } = second;

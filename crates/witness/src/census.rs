@@ -7,6 +7,8 @@
 //! counted and now lacks what it had, then no faults within the bounds can be the cause. The
 //! [comparison](crate::comparison) then leaves the choice to an operator.
 
+use std::collections::BTreeSet;
+
 use quorate_planted::planted;
 use quorate_protocol::ledger::Head;
 use quorate_protocol::majority::is_majority;
@@ -15,11 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::context::Context;
-use crate::fleet::Fleet;
 use crate::ledger::format::{decode, encode};
 use crate::ledger::{Ledgers, files};
 use crate::message::Ask;
-use crate::relay::positions::Positions;
 use crate::relay::waves::WaveId;
 
 /// A census costs every node a write, so the whole fleet takes at most one in this time.
@@ -30,34 +30,36 @@ const TURN_MS: u64 = 5000;
 const PATIENCE_MS: u64 = 3000;
 /// In a smaller fleet, the other nodes are no majority.
 const LEAST_NODES: u32 = 3;
+/// Each takes room in every comparison. Beyond these, the one that speaks for the fewest nodes goes.
+const MOST_KEPT: usize = 3;
 
 /// Its fields are a stored layout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Census {
     /// A witnessed prefix of each ledger.
     pub heads: Vec<Head>,
-    roster: u64,
-    /// The nodes of that roster whose disks had them all.
-    holders: Positions,
+    /// The nodes whose disks had them all. A stored census leaves out those that a later one has counted.
+    pub holders: BTreeSet<NodeId>,
 }
 
-impl Census {
-    /// The last one that this witness has stored, unless it has since given up a ledger.
-    pub fn stored(ledgers: &Ledgers) -> Result<Option<Self>, Error> {
-        let Ok(census) = decode::<Self>(files::census(&ledgers.store)) else { return Ok(None) };
-        Ok(lacked(ledgers, &census.heads)?.is_empty().then_some(census))
-    }
+/// The censuses that this witness has stored, the last one first. None counts if it has since given up a ledger.
+pub(crate) fn stored(ledgers: &Ledgers) -> Result<Vec<Census>, Error> {
+    let all = decode::<Vec<Census>>(files::census(&ledgers.store)).unwrap_or_default();
+    let Some(last) = all.first() else { return Ok(all) };
+    Ok(if lacked(ledgers, &last.heads)?.is_empty() { all } else { Vec::new() })
+}
 
-    /// Whether most of its roster was counted, and is among these nodes.
-    pub fn has_counted_most(&self, fleet: &mut Fleet, nodes: impl Iterator<Item = NodeId>) -> bool {
-        fleet.overlay(self.roster).is_some_and(|overlay| {
-            let positions = nodes.filter_map(|it| overlay.position(it));
-            is_majority(
-                positions.filter(|at| self.holders.contains(*at)).count() as u32,
-                overlay.len(),
-            )
-        })
+/// Puts `last` in front. A node that it has missed still had what an earlier census counted.
+fn add(kept: &mut Vec<Census>, last: &Census) {
+    kept.retain_mut(|it| {
+        it.holders.retain(|node| !last.holders.contains(node));
+        !it.holders.is_empty() && !planted!("timelines-a-census-forgets-the-absent")
+    });
+    let least = (0..kept.len()).rev().min_by_key(|at| kept[*at].holders.len());
+    if let Some(at) = least.filter(|_| kept.len() >= MOST_KEPT) {
+        kept.remove(at);
     }
+    kept.insert(0, last.clone());
 }
 
 /// The shards whose ledgers do not reach these heads.
@@ -69,6 +71,13 @@ pub(crate) fn lacked(ledgers: &Ledgers, heads: &[Head]) -> Result<Vec<ShardId>, 
     Ok(lacked)
 }
 
+struct Run {
+    heads: Vec<Head>,
+    roster: u64,
+    wave: WaveId,
+    until: u64,
+}
+
 /// When this witness takes the next census.
 #[derive(Default)]
 pub(crate) struct Counter {
@@ -76,13 +85,13 @@ pub(crate) struct Counter {
     heads: Vec<Head>,
     rests_until: u64,
     due_at: Option<u64>,
-    /// The census that is being taken here, its wave, and when that ends.
-    run: Option<(Census, WaveId, u64)>,
+    /// The census that is being taken here.
+    run: Option<Run>,
 }
 
 impl Counter {
     pub fn of(ledgers: &Ledgers) -> Self {
-        let stored = Census::stored(ledgers).ok().flatten();
+        let stored = stored(ledgers).unwrap_or_default().into_iter().next();
         Self { heads: stored.map(|it| it.heads).unwrap_or_default(), ..Self::default() }
     }
 
@@ -96,7 +105,9 @@ impl Counter {
 pub(crate) fn handle_result(cx: &mut Context, census: &Census) -> Result<(), Error> {
     cx.counter.hear(cx.now);
     if lacked(&cx.ledgers, &census.heads)?.is_empty() {
-        files::set_census(&mut cx.ledgers.store, &encode(census));
+        let mut kept = stored(&cx.ledgers)?;
+        add(&mut kept, census);
+        files::set_census(&mut cx.ledgers.store, &encode(&kept));
         cx.counter.heads.clone_from(&census.heads);
     }
     Ok(())
@@ -104,16 +115,21 @@ pub(crate) fn handle_result(cx: &mut Context, census: &Census) -> Result<(), Err
 
 /// Call this about once a second.
 pub(crate) fn advance(cx: &mut Context) -> Result<(), Error> {
-    let overlay = cx.fleet.newest_overlay();
+    let overlay = cx.fleet.newest_overlay().clone();
     let (nodes, seat) = (overlay.len(), overlay.my_position());
-    let has_ended = |(_, wave, until): &mut (Census, WaveId, u64)| {
-        cx.now >= *until || cx.waves.tally(*wave).answered.len() == nodes
-    };
-    if let Some((census, wave, _)) = cx.counter.run.take_if(has_ended) {
-        let census = Census { holders: cx.waves.tally(wave).answered.clone(), ..census };
-        cx.waves.release(wave);
-        // The last census says more than one that a minority has answered.
-        if is_majority(census.holders.len(), nodes) {
+    let has_ended =
+        |run: &mut Run| cx.now >= run.until || cx.waves.tally(run.wave).answered.len() == nodes;
+    if let Some(run) = cx.counter.run.take_if(has_ended) {
+        let (answered, newest) = (&cx.waves.tally(run.wave).answered, cx.fleet.newest());
+        let has_answered =
+            |node: &NodeId| overlay.position(*node).is_some_and(|at| answered.contains(at));
+        let holders = newest.nodes().iter().map(|it| it.id).filter(has_answered).collect();
+        let census = Census { heads: run.heads, holders };
+        // The positions are those of the roster that was asked.
+        let counts =
+            run.roster == newest.version() && is_majority(census.holders.len() as u32, nodes);
+        cx.waves.release(run.wave);
+        if counts {
             handle_result(cx, &census)?;
             cx.broadcast(Ask::Counted(census));
         }
@@ -130,8 +146,8 @@ pub(crate) fn advance(cx: &mut Context) -> Result<(), Error> {
     if cx.now >= *cx.counter.due_at.get_or_insert(cx.now + TURN_MS * (u64::from(seat) + 1)) {
         let (heads, roster) = (Vec::from_iter(heads()), cx.fleet.newest().version());
         let wave = cx.launch(Ask::Count(heads.clone()));
-        let census = Census { heads, roster, holders: Positions::default() };
-        cx.counter.run = Some((census, wave, cx.now + PATIENCE_MS * cx.peers.stretch));
+        let until = cx.now + PATIENCE_MS * cx.peers.stretch;
+        cx.counter.run = Some(Run { heads, roster, wave, until });
         cx.counter.hear(cx.now);
     }
     Ok(())

@@ -30,7 +30,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::census::Census;
+use crate::census::{self, Census};
 use crate::context::Context;
 use crate::fleet::Fleet;
 use crate::ledger::{Fork, Ledgers, Stamp, View};
@@ -60,8 +60,8 @@ pub(crate) struct Claims {
     pub orders: Vec<u64>,
     /// An operator has given up some of its ledgers, so the others may be of that timeline too.
     pub is_suspect: bool,
-    /// What its last census has counted, if it has one.
-    pub counted: Vec<Head>,
+    /// What each node had when it was last counted.
+    pub counted: Vec<Census>,
 }
 
 impl Claims {
@@ -80,12 +80,12 @@ impl Claims {
 
     /// The shards whose witnessed records a node with these ledgers denies. An unsure one may have been rolled back,
     /// so its word counts only against a suspect.
-    pub fn denied_by(&self, ledgers: &Ledgers, is_blank: bool) -> Result<Vec<ShardId>, Error> {
+    pub fn denied_by(&self, ledgers: &Ledgers, is_own: bool) -> Result<Vec<ShardId>, Error> {
         let mut denied = Vec::new();
         for (shard, theirs) in ledgers.shards().zip(&self.witnessed) {
             let own = ledgers.get(shard);
             let would_know = own.is_sure() && !planted!("timelines-nobody-denies")
-                || self.is_suspect && !is_blank && !own.is_given_up();
+                || self.is_suspect && is_own && !own.is_given_up();
             if would_know && ledgers.lacks(shard, theirs.head)? {
                 denied.push(shard);
             }
@@ -127,8 +127,8 @@ pub(crate) struct Comparison {
     running: BTreeSet<NodeId>,
     /// For a shard and a witnessed length of its ledger, the witnesses that have denied it.
     deniers: BTreeMap<(ShardId, u64), Positions>,
-    /// The census that it has put to the fleet, and the nodes that lacked those records when they last answered.
-    census: Option<Census>,
+    /// The censuses that it puts to the fleet, and the nodes that had gone back behind theirs when they last answered.
+    counted: Vec<Census>,
     objectors: BTreeSet<NodeId>,
     /// What they have witnessed of each ledger, where that differs.
     seen: BTreeMap<ShardId, BTreeSet<Stamp>>,
@@ -150,8 +150,12 @@ impl Comparison {
         let began = ledgers.shards().map(|shard| ledgers.get(shard).accepted.head).collect();
         let is_suspect = ledgers.shards().any(|shard| ledgers.get(shard).is_given_up())
             && !planted!("timelines-other-ledgers-are-above-suspicion");
-        let census = Census::stored(ledgers).ok().flatten();
-        Self { began, is_suspect, census, ..Self::default() }
+        let counted = census::stored(ledgers).unwrap_or_default();
+        Self { began, is_suspect, counted, ..Self::default() }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect
     }
 
     pub fn next_deadline(&self) -> Option<u64> {
@@ -301,7 +305,7 @@ pub(crate) fn advance(cx: &mut Context) -> Result<bool, Error> {
         let witnessed = cx.ledgers.shards().map(|it| cx.ledgers.get(it).witnessed).collect();
         let orders = cx.inheritance.orders().iter().copied().collect();
         let is_suspect = cx.comparison.is_suspect;
-        let counted = cx.comparison.census.as_ref().map(|it| it.heads.clone()).unwrap_or_default();
+        let counted = cx.comparison.counted.clone();
         cx.comparison.run = Some(Run {
             ask: Arc::new(Ask::Compare(Claims { witnessed, orders, is_suspect, counted })),
             waves: BTreeMap::new(),
@@ -385,10 +389,21 @@ fn take_answers(cx: &mut Context, wave: WaveId) -> Result<(), Error> {
     Ok(())
 }
 
-/// Whether most of the fleet has lost what the census has counted, or has never had it. If so, it notes those forks.
+/// Whether most of the fleet has lost what a census has counted, or has never had it. If so, it notes those forks.
+///
+/// That is most of every roster in use, since most of the nodes from before a growth may now be few.
 fn has_forked(cx: &mut Context, run: &Run) -> bool {
-    let Comparison { census: Some(census), objectors, .. } = &cx.comparison else { return false };
-    if !census.has_counted_most(&mut cx.fleet, objectors.iter().copied()) {
+    let Comparison { counted, objectors, .. } = &cx.comparison;
+    let Some(census) = counted.first() else { return false };
+    let objects = |version: u64| {
+        cx.fleet.roster(version).is_none_or(|roster| {
+            let nodes = roster.nodes().iter().filter(|it| objectors.contains(&it.id));
+            is_majority(nodes.count(), roster.nodes().len())
+        })
+    };
+    let is_most = rosters_in_use(cx).into_iter().all(objects)
+        || planted!("timelines-a-census-outlives-its-roster") && objects(0);
+    if !is_most {
         return false;
     }
     for (shard, finding) in run.waves.values().flat_map(|it| &cx.waves.tally(*it).findings) {
@@ -435,11 +450,13 @@ fn missing(cx: &Context) -> Vec<NodeId> {
 }
 
 /// Whether some shard's last placement here lies past what this witness, or one that has agreed, has witnessed.
+/// An empty disk lacks every move that there has ever been, so it is left out.
 fn knows_of_a_move(cx: &Context) -> bool {
     planted!("timelines-a-status-spares-the-silent")
         || cx.ledgers.shards().any(|shard| {
             let own = cx.ledgers.get(shard);
             let seen = cx.comparison.seen.get(&shard).into_iter().flatten();
+            let seen = seen.filter(|it| it.head != Head::EMPTY || planted!("timelines-an-empty-disk-spares"));
             seen.chain([&own.witnessed]).any(|it| {
                 matches!(cx.ledgers.view(shard, it.head), Ok(Some(view)) if view.placement() != own.placements().next())
             })

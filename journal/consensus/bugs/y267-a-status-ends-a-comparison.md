@@ -15,7 +15,7 @@ A status had needed that, to get the epoch for which the order is signed. While 
 
 **A failed cure.** At first a status spared nobody. Two tests of broken moves then failed: the status no longer showed the end of a move that one witness held, so it promised that a write-off would lose nothing, and the write-off lost the shard. So a status still releases a witness that knows of a move which another lacks.
 
-**Left.** If some node does remember a later epoch of the fleet committee, a status spares the silent nodes as before, since no order could be signed otherwise. So Y267 remains where the copy has rotated the fleet committee, or has a move that another node lacks. An empty node lacks every move. `nor_does_it_if_the_copy_has_moved_a_shard` is expected to fail.
+**Left.** If some node does remember a later epoch of the fleet committee, a status spares the silent nodes as before, since no order could be signed otherwise. So Y267 remains where the copy has rotated the fleet committee, or has a move that another node lacks. An empty node lacks every move, but [no longer counts](y363-a-status-beside-an-empty-disk.md). `nor_does_it_if_the_copy_has_moved_a_shard` is expected to fail.
 
 **Cost.** Such a status waits out its poll, which is one to three seconds by the fleet's size (calculated).
 

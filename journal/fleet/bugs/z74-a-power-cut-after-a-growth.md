@@ -32,4 +32,6 @@ The last three were weighed by reading, and so was the first. Another model atta
 
 **Cost,** by calculation. With `data/new` in place there is none. Without it, a growth by half or more ends later by the newcomers' catch-up and up to half a second, at any size, and by a few round trips more across regions. While some shard is down but not yet lost, a blank node cannot catch up. Such a growth then waits, and so does a shard that would replace a dead replica by that node, until the dead one is written off.
 
+**Still open for a growth by less than double,** as a tester found. Three founders are most of five, so the shards take the roster up before any newcomer counts. If one founder then dies, no order can be given. `--accept-empty` on the newcomers ends that and loses nothing, and the status now names it. `so_can_one_after_a_growth_by_less_than_double` is expected to fail. The shards could wait until the new roster can spare as many nodes as the old one. That was not tried: it would also hold up a growth that replaces a dead node.
+
 **Left.** After a power cut, the newcomers must be started like every other node. A leader of 0.10.0 waits as before. The other half of K66, a founder that dies early in its first start, was seen once and has not been repeated.

@@ -81,6 +81,17 @@ fn a_founder_that_dies_in_that_power_cut_can_be_written_off_or_revived() {
     }
 }
 
+/// The founders are most of the new roster, so the shards take it up before any newcomer counts.
+#[test]
+#[should_panic(expected = "open bug Z74: ")]
+fn so_can_one_after_a_growth_by_less_than_double() {
+    let (mut script, _) = growing(3, 2, 1);
+    script.world.sleep(3000);
+    restart_all_but(&mut script, &[2]);
+    assert!(script.fleet(0).order_epoch.is_some(), "open bug Z74: no order can be signed");
+    script.order(0, Order::WriteOff { nodes: vec![2] }).unwrap();
+}
+
 #[test]
 fn a_growth_ends_although_a_newcomer_is_wiped_in_that_power_cut() {
     for ms in (0..2000).step_by(200) {

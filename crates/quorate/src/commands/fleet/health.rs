@@ -232,6 +232,9 @@ pub(super) fn describe(health: &Health) -> String {
         };
     } else if !awaited.is_empty() && health.mute.is_empty() && health.later.is_empty() {
         text += "  no write-off can be given until most nodes answer with their disks; start all that you can\n";
+        if !health.blank.is_empty() && !health.lacks_disks {
+            text += "    a node that was added, and has never had data, counts once you stop it and run `quorate node --config node.toml --accept-empty`\n";
+        }
     }
     text
 }

@@ -70,6 +70,7 @@ impl Relay {
             me,
             start: 1,
             is_blank: false,
+            is_replaced: false,
             ledgers,
             fleet,
             status,

@@ -280,6 +280,126 @@ fn nodes_that_lagged_and_a_minority_that_has_gone_back_make_no_fork() {
     assert_eq!(script.view(3).epoch, script.epoch);
 }
 
+impl Script {
+    fn knows_no_fork(&self) -> bool {
+        self.world.ids().filter_map(|id| self.world.core(id)).all(|it| it.branches().is_empty())
+    }
+
+    fn empty(&mut self, nodes: &[NodeId], data: Data) {
+        for &id in nodes {
+            self.world.machine(id).disk.wipe();
+            self.world.machine(id).data = data;
+        }
+    }
+}
+
+/// Y360.
+#[test]
+fn most_disks_that_are_accepted_as_empty_make_no_fork() {
+    for seed in 0..8 {
+        let mut script = Script::seeded(Scenario::calm(5, 5, 2), seed);
+        script.rotate(0);
+        script.world.sleep(80_000);
+        let all = script.others(&[]);
+        script.cut_power(&all);
+        script.empty(&[2, 3, 4], Data::Lost);
+        script.start(&all);
+        script.world.sleep(15_000);
+        assert!(script.knows_no_fork(), "seed {seed}");
+        assert_eq!(script.view(2).epoch, script.epoch, "seed {seed}");
+    }
+}
+
+/// Y361. Two of the three founders go back unnoticed, before the grown fleet has been counted.
+#[test]
+fn a_census_from_before_a_growth_makes_no_fork() {
+    for seed in 0..8 {
+        let mut script = Script::seeded(Scenario::calm(3, 3, 1), seed);
+        let founders = script.others(&[]);
+        let disks = script.back_up(&[0, 1]);
+        script.rotate(0);
+        script.world.sleep(10_000);
+        let new = Vec::from_iter((0..4).map(|_| script.world.add_machine(founders.clone())));
+        let put = new.iter().copied().map(quorate_sim::node).collect();
+        script.order(0, Order::ChangeRoster { from_version: 0, put, remove: Vec::new() }).unwrap();
+        script.world.sleep(10_000);
+        script.cut_power(&script.others(&[]));
+        script.restore(&disks);
+        script.start(&script.others(&[0, 1, 6]));
+        script.world.sleep(15_000);
+        assert!(script.knows_no_fork(), "seed {seed}");
+    }
+}
+
+/// Y363. The copy neither moves a shard nor rotates the fleet committee, but the fleet did so before it was copied.
+#[test]
+fn a_status_releases_nothing_of_a_copy_beside_an_empty_disk() {
+    for seed in 0..8 {
+        let mut scenario = Scenario::calm(7, 5, 1);
+        let has_moved = seed % 2 == 0;
+        if has_moved {
+            (scenario.has_one_zone, scenario.tuning.heal_after_ms) = (true, 3000);
+        }
+        let mut script = Script::seeded(scenario, seed);
+        if has_moved {
+            let gone = *script.replicas(0).iter().max().unwrap();
+            script.cut_power(&[gone]);
+            script.await_that("it was replaced", |it| !it.replicas(0).contains(&gone));
+            script.start(&[gone]);
+            script.world.sleep(30_000);
+        } else {
+            let turn = (script.name, script.epoch.clone());
+            script.name = Name::fleet();
+            script.epoch = script.view(0).epoch;
+            script.rotate(0);
+            (script.name, script.epoch) = turn;
+        }
+        let (knowing, foreign, lagging) = script.sides();
+        let disks = script.drill(&[foreign], false, |it| it.rotate_apart(0, 2));
+        script.cut_power(&lagging);
+        script.rotate(knowing[0]);
+        script.cut_power(&knowing);
+        script.empty(&lagging[2..], if seed % 4 < 2 { Data::Blank } else { Data::Lost });
+        script.restore(&disks);
+        script.start(&lagging);
+        script.world.sleep(5000);
+        let held = |it: &Script| it.world.core(lagging[0]).unwrap().witness().accepted(0).head();
+        let before = held(&script);
+        for asked in [foreign, lagging[0], lagging[2]] {
+            script.fleet(asked);
+            script.world.sleep(10_000);
+        }
+        assert_eq!(held(&script), before, "seed {seed}");
+    }
+}
+
+/// Y362. The copy's last census has a bare majority, of which only two can object.
+#[test]
+fn a_census_keeps_what_it_knew_of_the_nodes_that_it_misses() {
+    for seed in 0..8 {
+        let mut script = Script::seeded(Scenario::calm(5, 5, 1), seed);
+        let disks = script.drill(&[4], false, |it| {
+            it.world.sleep(20_000);
+            // They stop together, or a census apart.
+            for stopped in [1, 2] {
+                it.cut_power(&[stopped]);
+                if stopped == 2 || seed % 2 == 0 {
+                    it.rotate(0);
+                    it.world.sleep(80_000);
+                }
+            }
+        });
+        let payment = script.approved(0);
+        script.cut_power(&script.others(&[]));
+        script.restore(&disks);
+        script.start(&script.others(&[4]));
+        script.world.sleep(15_000);
+        assert!(script.shows_a_fork(), "seed {seed}");
+        script.give_up_shards(4, &[0]);
+        script.assert_has_kept(&payment);
+    }
+}
+
 /// The operator gives the copy up as soon as the fleet has had time to show the fork.
 fn after_a_power_cut(has_memory: bool, foreign: &[NodeId]) -> Result<Outcome, Refusal> {
     let mut script = Script::new(Scenario::calm(7, 5, 1));
