@@ -66,6 +66,29 @@ def test_a_wait_reads_again_after_late_reports_of_a_retired_key(
         proxied.decision(decision.id).wait()
 
 
+def test_a_wait_reads_the_reports_again_after_an_outage(
+    proxy, proxied, committee, alice, bob, rotate
+):
+    decision = committee.open(b"pay", alice, no_reference=True)
+    decision.approve(alice)
+    decision.approve(bob)
+    rotate(remove=["bob"])
+    delays = [("/reports", OUTLASTS_A_PERMIT_S), ("/attestation", 2 * OUTLASTS_A_PERMIT_S)]
+    reads = []
+
+    def late(path, answer):
+        route = path.partition("?")[0]
+        if delays and route.endswith(delays[0][0]):
+            time.sleep(delays.pop(0)[1])
+        elif route.endswith("/reports"):
+            reads.append(len(delays))
+        return answer
+
+    proxy.alter = late
+    assert proxied.decision(decision.id).wait().outcome == "approved"
+    assert 0 in reads
+
+
 def test_a_balancer_that_repeats_old_replies_hides_no_freeze(proxy, proxied, approved, rotate):
     saved, decision = {}, proxied.decision(approved.id)
 

@@ -54,7 +54,7 @@ pub use permit::{Moment, PERMIT_MS, Permit, Permits};
 pub use policies::{Payment, Policies};
 pub use service::{Live, Place, Service};
 pub use trust::{
-    Attested, Challenge, Committee, Committees, Fleet, Learned, Reader, Roster,
+    Asked, Attested, Challenge, Committee, Committees, Fleet, Learned, Reader, Roster,
     VerifiedCertificate, check_shards,
 };
 pub use vetoes::Vetoable;

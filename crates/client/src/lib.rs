@@ -58,8 +58,8 @@ pub use quorate_client_core::feed::{Bookmarks, FeedOptions, why_gone};
 pub use quorate_client_core::ledger;
 pub use quorate_client_core::watch::{Missing, Position, Progress};
 pub use quorate_client_core::{
-    Attested, Challenge, ChangeError, Changes, Committee, Error, Fleet, Held, HoldCause, Live,
-    Moment, Payment, Permit, Permits, Place, Policies, Reader, Roster, VerifiedCertificate,
+    Asked, Attested, Challenge, ChangeError, Changes, Committee, Error, Fleet, Held, HoldCause,
+    Live, Moment, Payment, Permit, Permits, Place, Policies, Reader, Roster, VerifiedCertificate,
     Vetoable, completeness, guards, leavers, plan, references, retirement, visible, words, written,
 };
 pub use tray::Finished;

@@ -6,14 +6,12 @@ use crate::signing::{Act, MINUTE_MS, Signable, Signing};
 use crate::verified::read_error;
 use anyhow::{Context, Result, ensure};
 use quorate_client::guards::Hindsight;
-use quorate_client::{Committee, Held, Permit, Permits, VerifiedCertificate};
-use quorate_crypto::PublicKey;
+use quorate_client::{Asked, Committee, Held, Permit, Permits, VerifiedCertificate};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, CommitteeView, Outcome, Revocation};
 use quorate_protocol::{
     Choice, Clearance, Epoch, Failure, Millis, Name, Payload, Reference, Refusal,
 };
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const USUAL_LIFE_MS: Millis = 24 * 60 * MINUTE_MS;
@@ -82,7 +80,7 @@ impl Session {
     pub async fn verdict(&self, certificate: &VerifiedCertificate) -> Result<Verdict> {
         let (view, permit) = self.live_now(certificate.epoch.committee()).await?;
         let pin = Committee::trusting(view.epoch.clone());
-        self.judge(certificate, view, permit, &pin, &mut BTreeSet::new()).await
+        self.judge(certificate, view, permit, &pin, &mut Asked::default()).await
     }
 
     /// As [`Self::verdict`], but it demands that choice and a node's attestation, and its permit is good.
@@ -92,7 +90,7 @@ impl Session {
         certificate.require_voters()?;
         let (mut permits, mut pin) =
             (Permits::default(), Committee::trusting(certificate.epoch.clone()));
-        let mut asked = BTreeSet::new();
+        let mut asked = Asked::default();
         loop {
             let (view, permit) = match certificate.outcome {
                 Outcome::Approved => self.attested(committee).await?,
@@ -101,7 +99,7 @@ impl Session {
             self.client()?.reader().check_present(&certificate.receipt.key)?;
             // A long chain can outlast a permit, so the next try does not read it again.
             if pin.head() != view.epoch {
-                (pin, asked) = (Committee::trusting(view.epoch.clone()), BTreeSet::new());
+                (pin, asked) = (Committee::trusting(view.epoch.clone()), Asked::default());
             }
             let verdict = self.judge(certificate, view, permit, &pin, &mut asked).await?;
             if permit.is_good() {
@@ -118,7 +116,7 @@ impl Session {
         view: CommitteeView,
         permit: Permit,
         pin: &Committee,
-        asked: &mut BTreeSet<(Name, PublicKey)>,
+        asked: &mut Asked,
     ) -> Result<Verdict> {
         let (mut clearance, mut held) = (None, None);
         if certificate.outcome == Outcome::Approved {

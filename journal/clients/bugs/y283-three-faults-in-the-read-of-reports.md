@@ -18,4 +18,10 @@ To read the reports first was the tester's idea. But only the attestation shows 
 
 **Tests.** Y283 has `test_a_wait_reads_again_after_late_reports_of_a_retired_key` in Python. Y284 has `a_distant_payer_pays_an_approval_whose_key_has_retired` in the simulator. Y285 is part of `one_report_of_a_key_that_has_left_holds_its_approvals_and_no_others`.
 
-**Cost,** by calculation. Over 500 ms from the nodes, an approval with a retired signer takes three round trips. A report that arrives during the later tries is not seen. The size of the fleet makes no difference.
+**Cost,** by calculation. Over 500 ms from the nodes, an approval with a retired signer takes three round trips. The size of the fleet makes no difference.
+
+## The mend's own fault
+
+At first a payer remembered its question for as long as it tried. A third tester made one read slow and then took the balancer away for 8 s. All four payers of the libraries then paid 7.4 to 8.5 s after the key had been reported.
+The answers now count for two seconds after the last of them, which is enough for one more attestation. `test_a_wait_reads_the_reports_again_after_an_outage` shows that.
+`verify --approved` still keeps its answer through such an outage, since it judges only once for each state of the committees. And the read is unsigned, so a balancer that delays it can hide a report, as it can by altering it.

@@ -184,7 +184,7 @@ impl Payer {
         let approvals = approvals.take(self.options.approvals_per_page.max(1).saturating_add(1));
         let approvals = Vec::from_iter(approvals.map(|(at, it)| (at, it.committee.clone())));
         let (mut permit, mut may_batch) = (permits.next(service).await?, true);
-        let mut asked = BTreeSet::new();
+        let mut asked = crate::Asked::default();
         loop {
             let (mut count, mut waits) = (length, BTreeMap::new());
             let all = approvals.iter().take(self.options.approvals_per_page.max(1));
@@ -317,7 +317,7 @@ impl Payer {
         }
         match approval(reader, &committee, id).await? {
             Ok(certificate) => {
-                let (mut permits, mut asked) = (Permits::default(), BTreeSet::new());
+                let (mut permits, mut asked) = (Permits::default(), crate::Asked::default());
                 let wait = loop {
                     let permit = permits.next(&reader.service).await?;
                     let wait = self.refresh(reader, &committee, None, shard, bookmark).await?.wait;

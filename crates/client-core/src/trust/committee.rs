@@ -2,7 +2,7 @@
 
 use crate::error::require;
 use crate::leavers::{Leavers, is_reported, retired};
-use crate::{Error, Held, Reader, Service, VerifiedCertificate, lock};
+use crate::{Error, Held, Moment, PERMIT_MS, Reader, Service, VerifiedCertificate, lock};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Outcome, Revocation};
 use quorate_protocol::{Clearance, Epoch, EpochNumber, Failure, Name, Refusal};
@@ -139,6 +139,13 @@ impl Committee {
     }
 }
 
+/// The retired keys whose reports a payer has just read. They count for long enough to get one more attestation.
+#[derive(Default)]
+pub struct Asked {
+    keys: BTreeSet<(Name, PublicKey)>,
+    answered: Option<Moment>,
+}
+
 impl<S: Service> Reader<S> {
     /// Learns whether these approvals rest on a key that has left and is reported. One report then holds them.
     /// It reads nothing unless one of their keys has left, as of the pin's head.
@@ -149,14 +156,18 @@ impl<S: Service> Reader<S> {
         &self,
         of: &Committee,
         approvals: impl IntoIterator<Item = &'a VerifiedCertificate>,
-        asked: &mut BTreeSet<(Name, PublicKey)>,
+        asked: &mut Asked,
     ) -> Result<(), Error> {
         let (head, mut keys) = (of.head(), BTreeSet::new());
         approvals.into_iter().for_each(|it| keys.extend(retired(it, &head)));
         let name = head.committee();
-        if keys.iter().any(|key| !asked.contains(&(name, *key))) {
+        if asked.answered.is_some_and(|it| self.service.now().ms_since(it) > 2 * PERMIT_MS) {
+            asked.keys.clear();
+        }
+        if keys.iter().any(|key| !asked.keys.contains(&(name, *key))) {
             let reports = self.service.reports(name).await?;
-            asked.extend(keys.iter().map(|key| (name, *key)));
+            asked.answered = Some(self.service.now());
+            asked.keys.extend(keys.iter().map(|key| (name, *key)));
             let reported = &mut lock(&of.0).reported;
             reported.retain(|key| !keys.contains(key));
             reported.extend(keys.into_iter().filter(|key| is_reported(&reports, key)));

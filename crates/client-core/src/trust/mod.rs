@@ -9,7 +9,7 @@ mod roster;
 
 pub use attested::{Attested, Challenge};
 pub use certificate::VerifiedCertificate;
-pub use committee::{Committee, Committees};
+pub use committee::{Asked, Committee, Committees};
 pub use pages::check_shards;
 pub use reader::Reader;
 pub use roster::{Fleet, Learned, Roster};

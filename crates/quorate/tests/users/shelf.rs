@@ -81,7 +81,8 @@ fn live_with_a_shelf(desk: &Desk, first: &str) {
     desk.ok("quorate fleet backup --out backup --timeout 60s && quorate fleet shelf verify --backup backup");
     desk.write("one.toml", format!("key_file = 'shelf.key'\n{first}"));
     desk.exits(1, "quorate fleet shelf verify --shelf one.toml --backup backup", "a store `b`");
-    desk.ok("rm -r b/*");
+    // In one step, since the nodes are still putting packs there.
+    desk.ok("mkdir lost && mv b/* lost");
     restart(desk);
     certify("");
     desk.exits(1, "quorate fleet shelf verify --backup backup", "has no label");
