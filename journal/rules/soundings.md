@@ -61,6 +61,10 @@ By calculation:
 - Across regions a lost packet costs an ending lock up to about twice the round trip.
 - Below level 9 the clock uses reads and the old cap, so all these bugs last until `finish-upgrade`.
 
+## One node's fault
+
+As first built, all soundings went one way, and the clock took a fault of any node on it for the fleet's. [Y286 and Y287](bugs/y286-one-stuttering-node-stops-every-lock.md) added three more ways, and an excuse for the leader's own pauses.
+
 ## What no clock can see
 
 A veto whose own connection is down, while most of the fleet is heard, looks like no veto. So do cuts of under a quarter of a second, unless TCP's back-off lengthens them for the soundings too.

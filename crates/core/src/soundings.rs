@@ -42,9 +42,16 @@ impl Soundings {
     }
 
     /// Does the same with a sounding.
-    pub fn sound(&mut self, witness: &mut Witness, now: u64, shard: ShardId, since: u64) {
+    pub fn sound(
+        &mut self,
+        witness: &mut Witness,
+        now: u64,
+        shard: ShardId,
+        since: u64,
+        detours: u32,
+    ) {
         if !self.soundings.has_one_since(shard, since) {
-            self.soundings.0.insert(witness.sound(now, shard), (shard, now));
+            self.soundings.0.insert(witness.sound(now, shard, detours), (shard, now));
         }
     }
 

@@ -1,30 +1,70 @@
 //! Soundings: learning that a sure majority can be reached, and nothing more.
 //!
-//! A sounding goes the way of a [fallback read](crate::fallback), and is shared like one. But it ends with its first
+//! A sounding is relayed and shared like a [fallback read](crate::fallback). But it ends with its first
 //! wave, for which nobody syncs, so it takes no longer while the ledger changes. And any number may be under way, so
-//! the answers come as often as the questions, however far they travel. A silence between two of them is an outage.
+//! the answers come as often as the questions, however far they travel. A silence between two of them is an outage,
+//! or else the fault of a node on their [`Way`]. The asker then takes another.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use quorate_protocol::ShardId;
+use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::fallback::{longest_refresh_ms, round_gap_ms};
 use crate::ledger::Rank;
 use crate::message::{Ask, Topic};
 use crate::poll::Poll;
+use crate::relay::overlay::Overlay;
 use crate::relay::peers::Peers;
 use crate::relay::questions::Questions;
 use crate::{Event, Token};
+
+/// Which node takes a sounding for everybody, by its position in the overlay.
+///
+/// A question stays within the outermost block of its end, so the ways to the two ends of the overlay share no relay.
+/// A wave enters each other block at its origin's offset, so those of two adjacent nodes enter by different relays.
+/// Whichever node is at fault, one of these ways therefore does without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Way {
+    First,
+    Last,
+    Second,
+    LastButOne,
+}
+
+impl Way {
+    pub const ALL: [Self; 4] = [Self::First, Self::Last, Self::Second, Self::LastButOne];
+
+    pub fn after(detours: u32) -> Self {
+        Self::ALL[detours as usize % Self::ALL.len()]
+    }
+
+    pub fn end(self, overlay: &Overlay) -> u32 {
+        let last = overlay.len().saturating_sub(1);
+        match self {
+            Self::First => 0,
+            Self::Last => last,
+            Self::Second => last.min(1),
+            Self::LastButOne => last.saturating_sub(1),
+        }
+    }
+}
 
 /// The soundings that this node's host is waiting for, each with its deadline.
 #[derive(Default)]
 pub(crate) struct Soundings(BTreeMap<Token, (ShardId, u64)>);
 
 impl Soundings {
-    pub fn start(&mut self, cx: &mut Context, questions: &mut Questions, shard: ShardId) -> Token {
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        questions: &mut Questions,
+        shard: ShardId,
+        way: Way,
+    ) -> Token {
         let token = Token(cx.peers.issue_ticket().serial);
-        questions.ask(Topic::Sounding(shard), token.0);
+        questions.ask(Topic::Sounding(shard, way), token.0);
         self.0.insert(token, (shard, cx.now + longest_refresh_ms(cx)));
         token
     }
@@ -39,7 +79,9 @@ impl Soundings {
         let late = Vec::from_iter(self.0.extract_if(.., |_, (_, deadline)| *deadline <= cx.now));
         for (token, (shard, _)) in late {
             if !self.0.values().any(|(other, _)| *other == shard) {
-                questions.withdraw(Topic::Sounding(shard));
+                Way::ALL
+                    .into_iter()
+                    .for_each(|way| questions.withdraw(Topic::Sounding(shard, way)));
             }
             cx.events.push_back(Event::Sounded { token, was_answered: false });
         }

@@ -3,6 +3,7 @@
 use super::*;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 
 const THREE_CONTINENTS: [u64; 3] = [70, 140, 200];
 
@@ -218,6 +219,143 @@ fn a_lock_runs_across_regions_that_lose_one_frame_in_a_hundred() {
     let took_ms = ms_of_a_lock(scenario, 40_000, 2, 0);
     println!("it took {took_ms} ms");
     assert!((40_000..60_000).contains(&took_ms), "{took_ms} ms");
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stutter {
+    Pauses,
+    Cuts,
+    /// While it is away, it loses half of its frames.
+    Losses,
+}
+
+/// A committee with a lock, on the last shard. Unlike the first, that one is not led by the fleet's reader.
+struct Stuttered {
+    script: Script,
+    delay_ms: Millis,
+    replicas: Vec<NodeId>,
+    leader: NodeId,
+}
+
+impl Stuttered {
+    fn new(scenario: &Scenario, delay_ms: Millis) -> Self {
+        let (mut script, shard) = (Script::new(scenario.clone()), scenario.shards - 1);
+        script.turn_to(shard);
+        let locking = script.propose(0, |config| config.safeguards = lock(delay_ms));
+        script.execute(0, locking.vote(Choice::Approve));
+        script.world.keep_frames_in_order();
+        let replicas = script.replicas(0);
+        let leader = script.world.replica(replicas[0], shard).and_then(|it| it.leader()).unwrap();
+        Self { script, delay_ms, replicas, leader }
+    }
+
+    /// How much longer than its delay the lock takes, while `victim` is away for `off_ms` and back for `on_ms` in turn.
+    fn late_ms(self, victim: NodeId, stutter: Stutter, (off_ms, on_ms): (u64, u64)) -> u64 {
+        let Self { mut script, delay_ms, replicas, .. } = self;
+        let via = *replicas.iter().find(|it| **it != victim).unwrap();
+        let takeover = begin_takeover(&mut script, via);
+        let due_at = script.world.now() + delay_ms;
+        let mut asked_at = due_at;
+        while script.world.now() < due_at + MINUTE_MS {
+            let (back_at, world) = (script.world.now() + off_ms, &mut script.world);
+            while world.now() < back_at {
+                match stutter {
+                    Stutter::Pauses => world.machine(victim).paused_until = back_at,
+                    Stutter::Losses if world.rng.random() => {}
+                    Stutter::Cuts | Stutter::Losses => world.isolate(&[victim]),
+                }
+                world.sleep(10);
+                world.cuts.clear();
+            }
+            world.sleep(on_ms);
+            // The node has a rest during each read, so those are few.
+            if world.now() >= asked_at + 2000 {
+                asked_at = world.now();
+                if script.outcome(via, &takeover) == Ok(Outcome::Executed) {
+                    break;
+                }
+            }
+        }
+        script.world.now() - due_at
+    }
+}
+
+/// Y286. Each node but the leader takes its turn, so the soundings' end and all their relays are among them.
+#[test]
+fn a_lock_runs_whichever_node_stutters() {
+    let mut rng = SmallRng::seed_from_u64(286);
+    let calm = |nodes| Scenario::calm(nodes, 3, 3);
+    for scenario in [calm(5), calm(9), calm(20), spread(12, 3)] {
+        for victim in 0..scenario.nodes {
+            let mut stutters = [Stutter::Pauses, Stutter::Cuts, Stutter::Losses];
+            stutters.shuffle(&mut rng);
+            for &stutter in &stutters[..if victim == 0 { 3 } else { 1 }] {
+                let fleet = Stuttered::new(&scenario, 10_000);
+                let beat = (rng.random_range(400..900), rng.random_range(50..200));
+                if victim != fleet.leader {
+                    let late_ms = fleet.late_ms(victim, stutter, beat);
+                    let case = format!("node {victim} of {}, {stutter:?} {beat:?}", scenario.nodes);
+                    println!("{case}: {late_ms} ms late");
+                    assert!(late_ms < 12_000, "{case}: {late_ms} ms late");
+                }
+            }
+        }
+    }
+}
+
+/// The lock begins with sparse soundings, and outlasts two returns to the first way.
+#[test]
+fn a_long_lock_runs_though_the_fleets_reader_stutters_throughout() {
+    let fleet = Stuttered::new(&Scenario::calm(9, 3, 3), 5 * MINUTE_MS);
+    let late_ms = fleet.late_ms(0, Stutter::Pauses, (800, 150));
+    println!("{late_ms} ms late");
+    assert!(late_ms < 20_000, "{late_ms} ms late");
+}
+
+/// Y287. A veto waits out such a pause, and no longer.
+#[test]
+fn a_lock_runs_while_its_leader_stutters() {
+    for scenario in [Scenario::calm(9, 3, 3), spread(12, 3)] {
+        for beat in [(400, 200), (450, 50), (600, 150)] {
+            let fleet = Stuttered::new(&scenario, 10_000);
+            let leader = fleet.leader;
+            let late_ms = fleet.late_ms(leader, Stutter::Pauses, beat);
+            println!("{} nodes, {beat:?}: {late_ms} ms late", scenario.nodes);
+            assert!(late_ms < 12_000, "{beat:?}: {late_ms} ms late");
+        }
+    }
+}
+
+/// What becomes of a late veto under Y172's cuts, while the leader is also paused for `paused_ms` in every `beat_ms`.
+fn is_vetoed_amid_cuts_and_pauses(paused_ms: u64, beat_ms: u64) -> bool {
+    let Stuttered { mut script, replicas, leader, .. } =
+        Stuttered::new(&Scenario::calm(9, 3, 3), 8000);
+    let takeover = begin_takeover(&mut script, leader);
+    let outsiders = script.others(&replicas);
+    for at in (0..20_000).step_by(50) {
+        if at % beat_ms == 0 {
+            script.world.machine(leader).paused_until = script.world.now() + paused_ms;
+        }
+        script.world.cuts.clear();
+        if at % 850 < 700 {
+            script.world.isolate(&outsiders);
+        }
+        script.world.sleep(50);
+    }
+    script.world.cuts.clear();
+    script.send(outsiders[0], takeover.vote(Choice::Veto)) == Ok(Outcome::Vetoed)
+}
+
+#[test]
+fn a_lock_stands_still_through_short_cuts_though_its_leader_stutters() {
+    for (paused_ms, beat_ms) in
+        [(400, 600), (300, 1000), (300, 850), (600, 750), (600, 850), (750, 850)]
+    {
+        assert!(
+            is_vetoed_amid_cuts_and_pauses(paused_ms, beat_ms),
+            "paused for {paused_ms} in {beat_ms} ms"
+        );
+    }
 }
 
 /// Each crash brings two changes of leader, and each of those loses the slice that is under way.
