@@ -119,7 +119,13 @@ fn issuers(pem: &str) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
             }
             _ => None,
         });
-        let key = if it.issuer() == it.subject() { Some(it.public_key().raw) } else { named };
+        let own = it.extensions().iter().find_map(|it| match it.parsed_extension() {
+            ParsedExtension::SubjectKeyIdentifier(id) => Some(id.0),
+            _ => None,
+        });
+        // A leaf may bear its root's name.
+        let is_self_signed = it.issuer() == it.subject() && (named.is_none() || named == own);
+        let key = if is_self_signed { Some(it.public_key().raw) } else { named };
         issuers.push((it.issuer().as_raw().to_vec(), key.map(<[u8]>::to_vec)));
     }
     issuers
@@ -148,7 +154,13 @@ pub fn check_authority(running: &str, new: &str, certificate: &Path) -> Result<(
         .is_ok()
     };
     let (before, after) = (issuers(running), issuers(new));
-    let is_akin = before.is_empty() || before.iter().any(|it| after.contains(it));
+    // Some tools name no key, so only two keys that differ tell namesakes apart.
+    let is_akin = before.is_empty()
+        || before.iter().any(|(name, key)| {
+            after
+                .iter()
+                .any(|it| it.0 == *name && (key.is_none() || it.1.is_none() || it.1 == *key))
+        });
     ensure!(
         is_vouched_for(new) || is_akin && !is_vouched_for(running),
         "the TLS certificate is from no authority in {}; add its authority there once the clients trust it",
@@ -200,10 +212,19 @@ mod tests {
         let (root, namesake) = (issued("root", None), issued("root", None));
         let [old, new] = ["R10", "R11"].map(|it| issued(it, Some(&root)));
         let leaf = |by| issued("node", Some(by)).0;
+        let bare = |by: &Signer| {
+            let key = KeyPair::generate().unwrap();
+            CertificateParams::default().signed_by(&key, &by.1).unwrap().pem()
+        };
+        let like_root = || issued("root", Some(&root)).0;
         let own = || rcgen::generate_simple_self_signed(["a.test".into()]).unwrap().cert.pem();
         let dir = tempfile::tempdir().unwrap();
         for (case, running, next, is_taken) in [
             ("a renewal", leaf(&root), leaf(&root), true),
+            ("only the new one names a key", bare(&root), leaf(&root), true),
+            ("only the old one names a key", leaf(&root), bare(&root), true),
+            ("another authority and no key", leaf(&root), bare(&old), false),
+            ("a leaf with its root's name", like_root(), like_root(), true),
             ("another intermediate", leaf(&old), leaf(&new), true),
             ("another root of that name", leaf(&root), leaf(&namesake), false),
             ("a stray intermediate", leaf(&old), leaf(&namesake) + &old.0, false),

@@ -99,4 +99,4 @@ Two calm loads, of 1,500 a second with 70% stolen and 4,000 with 30%, lost nothi
 
 **Tests.** `an_overload_that_lies_in_the_client_is_seen_though_theft_explains_every_wait`, `no_vote_is_late_although_the_client_moves_from_node_to_node` and `a_surge_that_the_node_carries_is_taken_whole_from_such_a_client` in `windows.rs`. The first two fail without the fix. The tests of [K80](k80-stolen-time-sheds-a-calm-load.md) are unchanged.
 
-**Cost.** The model's fastest node uses 84% of its capacity in an overload with 30% stolen, and not all. Real nodes approved from 42% fewer to 38% more under theft, in single runs. By calculation, three calm loads can now be metered for a few seconds, if their node also has long waits: a batch of far more than 8,192 opens, a connection whose requests for one dead shard reach that number, and one that sends 55,000 requests a second over a round trip of 150 ms. No message is added, and a fleet's size plays no part.
+**Cost.** The model's fastest node uses 84% of its capacity in an overload with 30% stolen, and not all. Real nodes approved from 42% fewer to 38% more under theft, in single runs. By calculation, three calm loads can now be metered for a few seconds, if their node also has long waits: a batch of far more than 8,192 opens, a connection whose requests for one dead shard reach that number, and one that sends 55,000 requests a second over a round trip of 150 ms. The second proved worse than that, and is [Y386](y386-a-dead-shard-passes-for-an-overload.md). No message is added, and a fleet's size plays no part.
