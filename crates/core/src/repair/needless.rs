@@ -8,9 +8,6 @@
 //! - **The shard has gone on without this replica,** and has dropped the entry. A sound replica would then get a
 //!   checkpoint in place of its whole log, or most of the others hold all that it has acknowledged.
 //!
-//! In the second case it also drops its whole log, if its checkpoint is damaged and can be neither borrowed nor computed.
-//! Its archive goes too, so only members with a whole history count.
-//!
 //! A replica is unsure after a start, so to consensus the cut is a rollback on which no stable entry rests. Its
 //! claims stay, and the store is set aside. [`superseded`](super::superseded) needs only one peer's word, but also a
 //! commit in a later term.
@@ -20,7 +17,7 @@ use super::errand::Verdict;
 use super::{RepairMessage, Repairs, replica};
 use crate::frame::Message;
 use crate::host::Host;
-use crate::shard::{Group, Shards, drop_expired_log};
+use crate::shard::{Group, Shards};
 use crate::stop::unless_damaged;
 use crate::{Data, Stop, format};
 use quorate_consensus::{Claims, Entry, Index, Membership, follows_in_one_life};
@@ -28,14 +25,11 @@ use quorate_planted::planted;
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::since;
 use quorate_shard::summary_of;
-use quorate_store::{Store, Want};
+use quorate_store::Want;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
-
-/// Stands for the checkpoint, in place of an entry's index.
-const CHECKPOINT: Index = 0;
 
 /// What a member says of its own log.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -45,15 +39,12 @@ pub(crate) struct Testimony {
     kept: Range<Index>,
     /// Whether its node runs on its own disk.
     is_own: bool,
-    /// Whether it has the shard's whole history, and knows of no damage.
-    is_whole: bool,
 }
 
 /// One closed replica's question to its members.
 pub(super) struct Hearing {
     nonce: u64,
-    /// The first entry that cannot be read, and the membership before it. For the [`CHECKPOINT`], that is the one which
-    /// the witnesses have recorded.
+    /// The first entry that cannot be read, and the membership before it.
     index: Index,
     membership: Membership,
     /// No pack can give that entry, since it has expired or its checksum is lost.
@@ -81,15 +72,6 @@ impl Hearing {
             && self.membership.is_quorum(|node| node == own || counts(node))
     }
 
-    fn ask(&mut self, host: &mut Host, group: Group) {
-        self.answers.clear();
-        let own = host.id();
-        for node in self.membership.members().filter(|it| *it != own) {
-            let ask = RepairMessage::AskClaims(group, self.nonce);
-            host.io.outbox.send(node, Message::Repair(Box::new(ask)));
-        }
-    }
-
     fn has_gone_on(&self, claims: &Claims, last: Index) -> bool {
         let is_past = |it: &Testimony| {
             let (theirs, latest) = (it.claims.committed(), claims.latest());
@@ -98,17 +80,12 @@ impl Hearing {
                 && follows_in_one_life(theirs.term, latest.term)
                 && theirs.index >= last
                 && it.kept.end > theirs.index
-                && (self.index != CHECKPOINT || it.is_whole && theirs.index > last)
         };
         let begins = self.answers.values().filter(|it| is_past(it)).map(|it| it.kept.start).max();
         let are_most = self.membership.is_quorum(|it| self.answers.get(&it).is_some_and(is_past));
         self.is_past_lending
             && begins.is_some_and(|first| first > self.index && (first > last + 1 || are_most))
     }
-}
-
-fn is_for_newest_checkpoint(store: &Store, group: Group, want: &Want) -> bool {
-    matches!(*want, Want::Checkpoint { index, .. } if store.checkpoint_index(group.id()) == Some(index))
 }
 
 /// The first entry after the checkpoint that cannot be read, and the membership before it.
@@ -147,7 +124,7 @@ impl Repairs {
         {
             return Ok(());
         }
-        let is_mended = |it: &Hearing| it.index == CHECKPOINT || store.entry(id, it.index).is_ok();
+        let is_mended = |it: &Hearing| store.entry(id, it.index).is_ok();
         if self.hearings.get(&group).is_none_or(is_mended) {
             let Some((index, membership)) = first_unreadable(host, group)? else { return Ok(()) };
             let (nonce, answers) = (host.rng.random(), BTreeMap::new());
@@ -158,38 +135,14 @@ impl Repairs {
         {
             hearing.is_past_lending = want.needs_same_log_through().is_some()
                 || matches!(verdict, Verdict::Trimmed(first) if first > hearing.index.max(1));
-            hearing.ask(host, group);
+            hearing.answers.clear();
+            let own = host.id();
+            for node in hearing.membership.members().filter(|it| *it != own) {
+                let ask = RepairMessage::AskClaims(group, hearing.nonce);
+                host.io.outbox.send(node, Message::Repair(Box::new(ask)));
+            }
         }
         Ok(())
-    }
-
-    /// Call this when nobody has lent a checkpoint, and no replay can compute it.
-    pub(super) fn ask_if_log_is_needless(&mut self, host: &mut Host, group: Group, want: &Want) {
-        if host.level < since::NEEDLESS_ENTRIES
-            || !self.closed.contains(&group)
-            || !is_for_newest_checkpoint(&host.disk.store, group, want)
-            || recorded(group, host).claims.are_abandoned()
-            || planted!("damaged-checkpoints-keep-a-replica-closed")
-        {
-            return;
-        }
-        let placement = host.witness.placement(group.shard);
-        let membership = Membership {
-            version: placement.version,
-            voters: placement.voters.iter().copied().collect(),
-            outgoing: placement.outgoing.iter().copied().collect(),
-            learners: Default::default(),
-        };
-        let is_same = |it: &Hearing| it.index == CHECKPOINT && it.membership == membership;
-        let mut hearing = self.hearings.remove(&group).filter(is_same).unwrap_or_else(|| Hearing {
-            nonce: host.rng.random(),
-            index: CHECKPOINT,
-            membership,
-            is_past_lending: true,
-            answers: BTreeMap::new(),
-        });
-        hearing.ask(host, group);
-        self.hearings.insert(group, hearing);
     }
 
     pub(super) fn answer_asks_for_claims(&mut self, host: &mut Host) {
@@ -203,7 +156,6 @@ impl Repairs {
                 claims: recorded(group, host).claims,
                 kept: store.first_index(id)..store.last_index(id) + 1,
                 is_own: host.condition.data == Data::Own,
-                is_whole: store.is_whole(id) && store.health().damaged == 0,
             };
             let answer = RepairMessage::Claimed(group, nonce, testimony);
             host.io.outbox.send(to, Message::Repair(Box::new(answer)));
@@ -231,31 +183,19 @@ impl Repairs {
                 && !store.has_failed_reads()
                 && store.wants().iter().any(|(of, want)| {
                     *of == id
-                        && match hearing.index {
-                            CHECKPOINT => is_for_newest_checkpoint(store, *group, want),
-                            index => {
-                                want.entries().contains(&index) && !store.may_salvage(id, want)
-                            }
-                        }
+                        && want.entries().contains(&hearing.index)
+                        && !store.may_salvage(id, want)
                 })
         };
         for (group, Hearing { index, .. }) in Vec::from_iter(self.hearings.extract_if(.., may_cut))
         {
+            tracing::warn!(
+                shard = group.shard,
+                index,
+                "the shard does not need this replica's log from a damaged entry on; dropping that part"
+            );
             host.disk.store.set_aside(group.id())?;
-            if index == CHECKPOINT {
-                tracing::warn!(
-                    shard = group.shard,
-                    "the shard has gone on without this replica, whose checkpoint is damaged; copying it anew"
-                );
-                drop_expired_log(&mut host.disk.store, group)?;
-            } else {
-                tracing::warn!(
-                    shard = group.shard,
-                    index,
-                    "the shard does not need this replica's log from a damaged entry on; dropping that part"
-                );
-                host.disk.store.truncate(group.id(), index);
-            }
+            host.disk.store.truncate(group.id(), index);
             self.open_closed(host, shards)?;
         }
         Ok(())

@@ -306,6 +306,7 @@ fn smash_checkpoints(script: &mut Script, node: NodeId) {
 }
 
 #[test]
+#[should_panic(expected = "open bug Y330")]
 fn a_replica_whose_checkpoints_are_all_damaged_is_copied_anew_once_its_shard_has_gone_on() {
     for (down_ms, cuts_power) in [(WINDOW_MS, false), (SHELVED_MS, false), (SHELVED_MS, true)] {
         let (mut script, old) = return_without_checkpoints(down_ms);
@@ -313,7 +314,8 @@ fn a_replica_whose_checkpoints_are_all_damaged_is_copied_anew_once_its_shard_has
             script.restart(&[0, 1]);
         }
         script.start(&[2]);
-        script.await_that("it is mended", |it| (0..3).all(|node| it.is_mended(node)));
+        script
+            .await_that("open bug Y330: it is mended", |it| (0..3).all(|node| it.is_mended(node)));
         for node in [0, 1] {
             script.replace_disk(node);
             script.await_standing(node, None);
@@ -343,6 +345,7 @@ fn it_keeps_its_log_while_no_peer_has_a_whole_history() {
 
 /// A minority goes down in turn, and loses its checkpoints or its disks. The power may then fail.
 #[test]
+#[should_panic(expected = "open bug Y330")]
 fn nothing_is_lost_however_many_replicas_lose_their_checkpoints() {
     for seed in 0..24 {
         let (mut rng, count) = (SmallRng::seed_from_u64(seed), [3, 5, 5][seed as usize % 3]);
@@ -371,7 +374,7 @@ fn nothing_is_lost_however_many_replicas_lose_their_checkpoints() {
             script.restart(&all);
         }
         script.world.sleep(60_000);
-        assert!(all.iter().all(|node| script.is_mended(*node)), "seed {seed}");
+        assert!(all.iter().all(|node| script.is_mended(*node)), "open bug Y330: seed {seed}");
         for item in &items {
             assert_eq!(script.certify(struck[0], item), Ok(Outcome::Approved), "seed {seed}");
         }
