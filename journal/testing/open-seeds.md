@@ -287,10 +287,10 @@ Of the 22,000 fresh seeds from 2100000000 at `72d05515`, six failed. One was a w
 
 For 2100021323 we first blamed the judge, which allows nothing for distance, and gave it six more round trips. The seed still failed, so we printed the slices, and left the judge as it was.
 
-**The judge of foundings** objects if a read has missed a founding in some generation, and that generation then shows it. It now excuses two more cases, and in neither can the founding have run twice:
+**The judge of foundings** objects if a read has missed a founding in some generation, and that generation then shows it. It was given two more excuses, of which the first stays:
 
 - A founding with no stamp, in the generation that first acknowledges it, if the faults have never gone past the bounds of its shard. Only a loss can take a founding away. The judge used to ask for generation 0, but a mere restart raises that number too. Within the bounds, a founding that vanishes is a breach of P1, which the checker judges.
-- A committee whose true chain was sent as a proof since the last restore, and not refused. The proof brings it back, and its founding is then answered as any retry is. That was 2000105842.
+- A committee whose true chain was sent as a proof since the last restore, and not refused. The proof brings it back, and its founding is then answered as any retry is. That was 2000105842. A second model found this excuse too wide, since it also held before the proof had landed, and after a later wipe. It is taken back, so that seed fails again by the judge's fault.
 
 **The second sweep,** at `f1f750e1`, has these cures but that of Y299. Four of its first 7,000 seeds failed, of which 6,000 were from 2200000000 and 1,000 from 3200000000.
 

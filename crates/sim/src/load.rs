@@ -467,7 +467,7 @@ impl Load {
         {
             self.sign_founding(world, committee, generation_id);
         }
-        self.foundings.handle_answer(world, &mut self.client, &self.proofs, &request, &answer);
+        self.foundings.handle_answer(world, &mut self.client, &request, &answer);
         if request.committee().is_some_and(|it| self.foundings.is_latecomer(&it)) {
             return;
         }

@@ -38,8 +38,6 @@ pub(crate) struct Proofs {
     saved: BTreeMap<Name, Arc<Chain>>,
     /// Committees that nobody has tried to found or rotate since, so that their proofs must be taken.
     untouched: BTreeSet<Name>,
-    /// How many proofs of each saved chain were sent since, and have not been refused.
-    shown: BTreeMap<Name, usize>,
     /// No such try can succeed.
     pub is_on_hold: bool,
     /// What had been reported when the last backup began, and the last that was restored.
@@ -62,7 +60,6 @@ impl Proofs {
         self.lost.extend(items.filter(|id| !self.restored.contains_key(id)));
         self.saved = std::mem::take(&mut self.latest);
         self.untouched = self.saved.keys().copied().collect();
-        self.shown.clear();
         self.saved.values().cloned().collect()
     }
 
@@ -81,16 +78,10 @@ impl Proofs {
         (self.is_on_hold, self.untouched) = (false, BTreeSet::new());
     }
 
-    pub fn prove(&mut self, world: &mut World, client: &mut Client, committee: Name) {
+    pub fn prove(&self, world: &mut World, client: &mut Client, committee: Name) {
         if let Some(chain) = self.saved.get(&committee) {
-            *self.shown.entry(committee).or_default() += 1;
             client.send(world, 300, Request::Prove(chain.clone()));
         }
-    }
-
-    /// Whether a true proof may have brought this committee back since the last restore.
-    pub fn may_have_restored(&self, committee: &Name) -> bool {
-        self.shown.get(committee).is_some_and(|count| *count > 0)
     }
 
     /// `parent` `is_new` if the fleet has activated it by a vote since its last restore.
@@ -157,19 +148,11 @@ impl Proofs {
         }
     }
 
-    fn follow_up(
-        &mut self,
-        world: &mut World,
-        client: &mut Client,
-        chain: &Chain,
-        answer: &Answer,
-    ) {
+    fn follow_up(&self, world: &mut World, client: &mut Client, chain: &Chain, answer: &Answer) {
         let last = chain.links.last().expect("a chain has a link");
         let committee = last.epoch().committee();
         if self.saved.get(&committee).is_some_and(|saved| **saved == *chain) {
             client.summary.add("proofs", if answer.is_ok() { "taken" } else { "refused" }, 1);
-            let count = self.shown.entry(committee).or_default();
-            *count = count.saturating_sub(answer.is_err().into());
             let shard = committee.shard(world.scenario.shards);
             let is_due = self.untouched.contains(&committee)
                 && !client.upsets.has_befallen(shard, Upset::Clocks);

@@ -5,7 +5,6 @@
 
 use crate::client::Client;
 use crate::keys::operator;
-use crate::proofs::Proofs;
 use crate::{World, pick};
 use quorate_protocol::{
     Answer, Config, Epoch, Failure, GenerationId, Link, Name, Refusal, Reply, Request,
@@ -81,7 +80,6 @@ impl Foundings {
         &mut self,
         world: &mut World,
         client: &mut Client,
-        proofs: &Proofs,
         request: &Request,
         answer: &Answer,
     ) {
@@ -108,11 +106,7 @@ impl Foundings {
                         let is_own = link.epoch().config().stamps().next().is_none()
                             && follows_no_loss
                             && first == view.generation_id;
-                        // The founding of a committee that a proof has brought back is answered as a retry.
-                        assert!(
-                            !has_run || is_own || proofs.may_have_restored(&committee),
-                            "{committee} was founded again"
-                        );
+                        assert!(!has_run || is_own, "{committee} was founded again");
                     }
                     Err(Failure::Refused(Refusal::Interrupted)) if it.acknowledged_in.is_some() => {
                         client.summary.add("runs", "lost_foundings_refused", 1)
