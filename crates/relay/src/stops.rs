@@ -9,6 +9,7 @@ use crate::lane::Lane;
 use crate::relay::Event;
 use anyhow::{Result, bail};
 use quorate_gate_api::{Birth, Fate, Request, Verdict};
+use quorate_protocol::dating::Dating;
 use quorate_protocol::reply::{DecisionView, Outcome};
 use quorate_protocol::{Failure, GenerationId, Id, MAX_PAGE, Millis, Topic};
 use std::collections::BTreeSet;
@@ -21,8 +22,10 @@ const MARGIN_MS: Millis = 60_000;
 pub(crate) struct Search {
     /// The gate's record and the shard's generation. The search begins again if either changes.
     basis: Option<(Birth, Option<GenerationId>)>,
-    /// No decision can open any more whose id comes before this.
+    /// No decision can open any more whose id comes before this, unless the shard's clocks go back.
     after: Option<Id>,
+    /// The shard's uptime when that was last known to hold.
+    checked_ms: Millis,
     /// Those up to there that were still open.
     open: BTreeSet<Id>,
 }
@@ -49,6 +52,10 @@ impl Search {
         let (mut after, mut began_ms) = (self.after, None);
         loop {
             let page = client.history(vault, after, MAX_PAGE).await?;
+            if began_ms.is_none() && page.dating.as_ref().is_some_and(|it| self.rewind(it)) {
+                after = None;
+                continue;
+            }
             let began_ms = *began_ms.get_or_insert(page.dating.map_or(0, |it| it.now_ms));
             for view in &page.decisions {
                 show(lane, view).await?;
@@ -62,6 +69,16 @@ impl Search {
                 return Ok(());
             }
         }
+    }
+
+    /// Begins again, and says so, if a decision may have opened before `after` since the last check.
+    ///
+    /// Fast clocks move `after` too far. Their correction begins no generation if the log has no date of theirs.
+    fn rewind(&mut self, dating: &Dating) -> bool {
+        let ago_ms = dating.uptime_ms.saturating_sub(self.checked_ms);
+        let earliest_ms = dating.earliest_date_ms(dating.now_ms.saturating_sub(ago_ms));
+        self.checked_ms = dating.uptime_ms;
+        self.after.take_if(|it| earliest_ms <= it.submit_by_ms()).is_some()
     }
 }
 
@@ -101,4 +118,26 @@ async fn show(lane: &Lane, view: &DecisionView) -> Result<()> {
         _ => {}
     }
     Ok(())
+}
+
+#[test]
+fn the_search_begins_again_once_fast_clocks_have_been_corrected() {
+    use quorate_crypto::Hash;
+    use quorate_protocol::dating::DateOffset;
+    const MINUTE: Millis = 60_000;
+    // At the uptime 0 it was minute 1,000. The search has passed an id of minute 1,030.
+    let rewinds = |checked: Millis, uptime: Millis, now: Millis| {
+        let after = Some(Id::from_parts(Hash([0; 32]), (1030 * MINUTE) << 16));
+        let mut search = Search { after, checked_ms: checked * MINUTE, ..Search::default() };
+        let offsets = vec![DateOffset { uptime_ms: 0, offset_ms: 1000 * MINUTE as i64 }];
+        let (now_ms, uptime_ms) = (now * MINUTE, uptime * MINUTE);
+        let dating = Dating { now_ms, uptime_ms, offsets, trusted_until_ms: 0 };
+        let has_rewound = search.rewind(&dating);
+        assert_eq!(search.after.is_none(), has_rewound);
+        assert!(!search.rewind(&dating));
+        has_rewound
+    };
+    assert!(rewinds(1, 2, 1002), "clocks that were an hour fast are right again");
+    assert!(rewinds(1, 90, 1090), "and the next round comes only after the id's time");
+    assert!(!rewinds(32, 90, 1090), "the clocks were right");
 }
