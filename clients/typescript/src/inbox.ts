@@ -76,18 +76,25 @@ export class Inbox {
   /** It begins with what is waiting. */
   async *follow(): AsyncGenerator<InboxBatch, void> {
     const [{ session }, inbox] = [this.#client, this.#handle];
-    const latecomers = new Latecomers((events, signal) => {
+    const hear = (events: string[], signal: AbortSignal) => {
       const options = { ...this.#options, signal };
       return persistently(options, () => session.run<Heard>("notices", { inbox, events }, options));
-    }, this.#options.signal);
+    };
+    let latecomers = new Latecomers(hear, this.#options.signal);
+    // A new stream brings again what the old ones had.
+    const forNewStream = () => {
+      if (!latecomers.hasFailed) return latecomers;
+      latecomers.close();
+      return (latecomers = new Latecomers(hear, this.#options.signal));
+    };
     try {
-      yield* this.#follow(latecomers);
+      yield* this.#follow(forNewStream);
     } finally {
       latecomers.close();
     }
   }
 
-  async *#follow(latecomers: Latecomers<Heard>): AsyncGenerator<InboxBatch, void> {
+  async *#follow(forNewStream: () => Latecomers<Heard>): AsyncGenerator<InboxBatch, void> {
     const [{ session }, options] = [this.#client, this.#options];
     const timeout_ms = Math.min(Math.ceil(session.transport.timeoutMs), Number.MAX_SAFE_INTEGER);
     let [since, state]: [number, object?] = [performance.now()];
@@ -99,6 +106,7 @@ export class Inbox {
       return verdict;
     };
     for (;;) {
+      const latecomers = forNewStream();
       try {
         for await (const events of session.transport.events(this.#path, options.signal)) {
           const waited = waitedMs();

@@ -42,6 +42,11 @@ export class Latecomers<T> {
     this.#forget = onAbort(signal, () => this.#ending.abort(signal?.reason));
   }
 
+  /** A late read has failed. Its notices are lost, so every call from now on fails too. */
+  get hasFailed(): boolean {
+    return this.#failure !== undefined;
+  }
+
   close(): void {
     this.#forget();
     this.#ending.abort();

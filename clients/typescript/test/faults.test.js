@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Unknown, successor, verifyCertificate } from "quorate";
+import { Refused, Unknown, successor, verifyCertificate } from "quorate";
 import { alice, approved, bob, carol, first, foundOn, startCluster } from "./cluster.js";
 import { failure, honest, lost, startProxy } from "./proxy.js";
 
@@ -324,6 +324,29 @@ test("a chain that cannot be read keeps no other's items out of an inbox", async
     if (ids.size === 3) break;
   }
   assert.deepEqual([...ids], [await prompt, ...late]);
+});
+
+test("an inbox outlasts one refusal in the read of a late committee", async (t) => {
+  const late = await foundOn(direct);
+  await late.enact(successor(late.epoch, {}), [alice, bob]);
+  await late.refresh();
+  const { id } = await late.open({ payload: "due", noReference: true }, alice);
+  const { transport } = direct.session;
+  const [send, ids] = [transport.send.bind(transport), new Set()];
+  let reads = 0;
+  t.mock.method(transport, "send", async (path, sending) => {
+    const read = path.includes(`/${late.name}/chain`) && ++reads;
+    if (read === 1) await sleep(60_000, undefined, { signal: sending.signal });
+    if (read === 2) throw new Refused("unauthenticated", "the token is not known");
+    return send(path, sending);
+  });
+  const pinned = { [late.name]: late.genesis };
+  const options = { pinned, onOutage() {}, signal: AbortSignal.timeout(60_000) };
+  for await (const { items, caughtUp } of direct.inbox([bob.publicKey], options)) {
+    for (const item of items) ids.add(item.id);
+    if (caughtUp) break;
+  }
+  assert.deepEqual([[...ids], reads > 2], [[id], true]);
 });
 
 test("an owed approval of a lost committee is a gap, and stops no other", async (t) => {
