@@ -33,6 +33,8 @@ pub struct Ethereum {
     pub(crate) finals: std::sync::Mutex<BTreeSet<Block>>,
     /// The hashes of the parents of recent blocks.
     pub(crate) parents: std::sync::Mutex<BTreeMap<Block, [u8; 32]>>,
+    /// Held while a parent is fetched, since all vaults want the same ones at once.
+    pub(crate) fetching_parent: Mutex<()>,
     head: Shared<Header>,
     finalized: Shared<Header>,
     market: Shared<Market>,
@@ -109,6 +111,7 @@ impl Ethereum {
             confirmations: None,
             finals: Default::default(),
             parents: Default::default(),
+            fetching_parent: Default::default(),
             head: Shared(None.into()),
             finalized: Shared(None.into()),
             market: Shared(None.into()),

@@ -11,6 +11,7 @@ use quorate_planted::planted;
 use quorate_policy::{Address, Movement, Units};
 use serde_json::{Value, json};
 use std::time::Duration;
+use tokio::time::timeout;
 
 /// The topic of the event `Transfer(address,address,uint256)`.
 const TRANSFER: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
@@ -20,6 +21,8 @@ const ANCESTORS: u64 = 256;
 const DESCENDANTS: u64 = 8;
 /// How many final blocks are remembered, and how many parents, to save those calls.
 const FINALS_KEPT: usize = 1 << 14;
+/// How long one waits for others to fetch a parent. Without a limit, calls that hang would add up.
+const TURN: Duration = Duration::from_secs(5);
 
 /// How a signed payment stands.
 #[derive(Debug, Clone)]
@@ -133,23 +136,29 @@ impl Ethereum {
     /// Nothing if a back end lacks a block on the way. The next call goes on from there.
     async fn ancestor(&self, mut block: Block, height: u64) -> Result<Option<Block>> {
         while block.number > height {
-            let known = self.parents.lock().expect(POISON).get(&block).copied();
-            let hash = match known {
-                Some(hash) => hash,
-                None => {
-                    let found = self.at_height(block.number).await?;
-                    let Some(it) = found.filter(|it| it.block == block) else { return Ok(None) };
-                    let mut parents = self.parents.lock().expect(POISON);
-                    parents.insert(block, it.parent);
-                    if parents.len() > FINALS_KEPT {
-                        parents.pop_first();
-                    }
-                    it.parent
-                }
-            };
+            let Some(hash) = self.parent(block).await? else { return Ok(None) };
             block = Block { number: block.number - 1, hash };
         }
         Ok(Some(block))
+    }
+
+    async fn parent(&self, block: Block) -> Result<Option<[u8; 32]>> {
+        let known = || self.parents.lock().expect(POISON).get(&block).copied();
+        if let Some(hash) = known() {
+            return Ok(Some(hash));
+        }
+        let _turn = timeout(TURN, self.fetching_parent.lock()).await;
+        if let Some(hash) = known() {
+            return Ok(Some(hash));
+        }
+        let found = self.at_height(block.number).await?;
+        let Some(it) = found.filter(|it| it.block == block) else { return Ok(None) };
+        let mut parents = self.parents.lock().expect(POISON);
+        parents.insert(block, it.parent);
+        if parents.len() > FINALS_KEPT {
+            parents.pop_first();
+        }
+        Ok(Some(it.parent))
     }
 
     async fn has_descendants(&self, block: Block, anchor: Block) -> Result<bool> {
@@ -196,4 +205,47 @@ fn outcome(receipt: &Value, from: Address, movement: Movement) -> Result<(State,
         None => "its transaction has succeeded and has logs, but not the token's event".into(),
     };
     Ok((State::Unknown, Some(why)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ethereum::{Node, Trouble};
+    use futures_util::future::{BoxFuture, join_all};
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    /// A chain whose final block is 65. It counts the calls for a height.
+    struct Chain(Arc<AtomicU64>);
+
+    fn hash(number: u64) -> Value {
+        format!("{number:#066x}").into()
+    }
+
+    impl Node for Chain {
+        fn request<'a>(
+            &'a self,
+            _: &str,
+            params: &'a Value,
+        ) -> BoxFuture<'a, Result<Value, Trouble>> {
+            Box::pin(async move {
+                tokio::task::yield_now().await;
+                let height = small(&params[0]).inspect(|_| _ = self.0.fetch_add(1, Relaxed));
+                let at = height.unwrap_or(65);
+                Ok(
+                    json!({"number": format!("{at:#x}"), "hash": hash(at), "parentHash": hash(at - 1)}),
+                )
+            })
+        }
+    }
+
+    #[tokio::test]
+    async fn vaults_share_one_walk_from_the_final_block() {
+        let calls = Arc::new(AtomicU64::new(0));
+        let ethereum = Ethereum::of(Chain(calls.clone()));
+        let block = Block { number: 1, hash: word(&hash(1)).unwrap() };
+        let answers = join_all((0..40).map(|_| ethereum.is_final(block, TURN))).await;
+        assert!(answers.into_iter().all(Result::unwrap));
+        assert_eq!(calls.load(Relaxed), 64);
+    }
 }
