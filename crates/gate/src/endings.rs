@@ -5,6 +5,7 @@
 //! An original record knows it of a stop, of its own promises, and of what has opened under its key since its birth.
 //!
 //! Where the gate cannot know, it still binds the reference, so that nobody gets it paid by opening it again.
+//! Only after a rejection does the reference stay free.
 
 use crate::gate::Gate;
 use crate::rules::Case;
@@ -45,7 +46,9 @@ impl Gate {
         } else if certificate.outcome == Outcome::Rejected {
             // So it has here. But in a later generation, people can reject what a lost one had approved.
             let is_unpaid = is_served_here || sight.is_in_generation_of(&open.terms);
-            if is_unpaid { Verdict::Dropped } else { self.bar(case, reference, DOUBT.into())? }
+            // It seals nothing, or a relay could end the reference's next decision by showing this one.
+            let doubt = || Verdict::Sealed(Fate::Unknown { why: DOUBT.into() }.into());
+            if is_unpaid { Verdict::Dropped } else { doubt() }
         } else if !is_served_here {
             self.bar(case, reference, DOUBT.into())?
         } else if let Some(why) = self.why_never(case) {

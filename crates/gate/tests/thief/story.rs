@@ -628,7 +628,8 @@ impl Story {
                 owed.retain(|it| self.judge.decisions[it].open.reference != *reference);
                 let is_stop = certificate.is_some_and(|it| {
                     it.withdrawal.as_ref().is_some_and(|by| by.key != it.open.body.opener)
-                }) || matches!(verdict, Verdict::Sealed(it) if matches!(**it, Fate::Unknown { .. }));
+                }) || certificate.is_some_and(|it| it.outcome != Outcome::Rejected)
+                    && matches!(verdict, Verdict::Sealed(it) if matches!(**it, Fate::Unknown { .. }));
                 self.judge
                     .stopped
                     .extend(reference.clone().filter(|_| is_stop).map(|it| (vault, it)));

@@ -151,6 +151,22 @@ fn a_stop_after_a_restart_outlasts_a_restore_under_a_new_record() {
 }
 
 #[test]
+fn a_rejection_leaves_its_reference_free_after_a_restart_under_a_new_record() {
+    let mut rig = Rig::new(1, "");
+    rig.gate = None;
+    rig.desk.ok(&with_tools("rm gate.db* && quorate-gate init --replace-lost-record"));
+    rig.start_gate();
+    rig.start_relay("");
+    rig.open("too-much", "201 ETH");
+    rig.await_status("too-much", "is rejected");
+    rig.desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    assert_eq!(rig.await_status("too-much", "is unknown to the gate"), 6);
+    rig.desk.json(&format!("{OPEN} --rule small --reference too-much"));
+    // Only the new record's limit holds it back.
+    assert_eq!(rig.await_status("too-much", "the gate's record is new"), 6);
+}
+
+#[test]
 fn an_approval_that_a_restore_has_lost_holds_up_no_other() {
     let mut rig = Rig::new(1, "");
     rig.desk.ok("quorate fleet backup --out backup");
