@@ -89,6 +89,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y163: a time lock beats a veto while the links flap](rules/bugs/y163-a-lock-beats-a-veto-under-flapping-cuts.md): The first fix of Z72 counted the last second of every cut, so short cuts added up, which broke promise L. No release had this bug.
 - [Y171: a lock stands still across very distant regions](rules/bugs/y171-a-lock-stands-still-across-very-distant-regions.md): Mended at level 9. The fix of Y163 had brought Z72 back where regions are 300 ms or more apart.
 - [Y172: cuts of under a second count for a lock](rules/bugs/y172-cuts-under-a-second-count-for-a-lock.md): Mended at level 9, and still in 0.10.0. A veto could lose while the links flapped quickly, which broke promise L.
+- [Y286 and Y287: one stuttering node stops every ending time lock](rules/bugs/y286-one-stuttering-node-stops-every-lock.md): Mended. The [soundings](../soundings.md) brought it, so no release has it. It broke promise L and the rule that a minority's fault costs only time.
 - [Y320: after a short retention was raised, a fresh request read `past_retention`](rules/bugs/y320-a-raised-retention-forgot-what-never-ran.md)
 - [Z55: a deferred vote is misdated, and an old winner reads `interrupted`](rules/bugs/z55-a-misdated-vote-and-a-forgotten-winner.md): Fixed. An audit dated a decision too early if a deferred vote approved it. After a shard's loss, only the last 64 winners were found.
 - [Z72: across regions, neighbours' rotations stopped a time lock](rules/bugs/z72-neighbours-rotations-stop-a-time-lock.md)
@@ -157,6 +158,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y266: one disk of a copy and a partition undid a removal](consensus/bugs/y266-a-copy-vouches-for-itself.md)
 - [Y267 and Y268: a status ended a comparison, and an order did not](consensus/bugs/y267-a-status-ends-a-comparison.md)
 - [Y288: a failover left an expiry without a record](consensus/bugs/y288-a-failover-left-an-expiry-without-a-record.md): The fix of Y181 missed a leader that falls within 750 ms of an expiry. No release had that fix.
+- [Y323: a node was ready while a replica still said that it had lost its log](consensus/bugs/y323-ready-while-it-still-admitted-a-loss.md)
+- [Y360 to Y362: the census raised two false alarms, and missed a copy](consensus/bugs/y360-faults-of-the-census.md)
+- [Y363: beside an empty disk, a status still let a copy win](consensus/bugs/y363-a-status-beside-an-empty-disk.md)
 - [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second was most likely a stall, which the test now allows for.
 
 ## The fleet
@@ -313,6 +317,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y298: after a revival, every shard waited for a node that was only prepared](fleet/bugs/y298-a-revival-waited-for-a-prepared-node.md)
 - [Y299: a first sweep had not ended ten seconds after the last fault](fleet/bugs/y299-a-sweep-by-everyone-took-over-ten-seconds.md)
 - [Y321: a node of 0.9.0 that had never met its fleet could not be upgraded](fleet/bugs/y321-a-node-of-090-that-never-met-its-fleet.md)
+- [Y385: a true renewal by the same root was refused](fleet/bugs/y385-a-true-renewal-was-refused.md)
 - [Z33: a restored fleet could start empty and healthy](fleet/bugs/z33-a-restored-directory-was-marked-new.md)
 - [Z34: a restore refused a true chain](fleet/bugs/z34-a-restore-refused-a-true-chain.md)
 - [Z35: an old copy passed for the disk, and undid a revocation](fleet/bugs/z35-an-old-copy-passed-for-the-disk.md)
@@ -465,9 +470,12 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y231: a chain from after a growth is refused, and the error does not say why](storage/bugs/y231-a-chain-from-after-a-growth-is-refused-obscurely.md): A restored fleet takes only a receipt by a node from the time of its backup. The error now says so, and what to do.
 - [Y260: a restore took a wrong key for the shelf](storage/bugs/y260-a-restore-takes-a-wrong-shelf-key.md)
 - [Y322: after a crash beside a leap, a sound store reported damage](storage/bugs/y322-recovery-stepped-back-over-a-deleted-segment.md)
-- [Y330: damaged checkpoints kept a replica closed beside a whole shelf](storage/bugs/y330-damaged-checkpoints-kept-a-replica-closed.md): From level 9 on, such a replica drops its log once its shard has gone on without it, and is refilled.
+- [Y324: a pack that both stores have lost is not made again once the retention has cut into it](storage/bugs/y324-a-lost-pack-that-the-retention-has-cut.md): Open. It has shown only in the simulator, and gave no wrong answer.
+- [Y330: damaged checkpoints kept a replica closed beside a whole shelf](storage/bugs/y330-damaged-checkpoints-kept-a-replica-closed.md): Open. A fix that had such a replica drop its log lost a last copy, and was taken back.
 - [Y331: a lender that could not read an old entry just then said that it lacked it](storage/bugs/y331-an-unread-entry-passed-for-lacking.md): The asker then believed its own entry, even a foreign one. The answer now ends before such an entry.
 - [Y371: a neighbour's decision breaks a quiet committee's series (open)](storage/bugs/y371-a-neighbours-decision-breaks-a-quiet-series.md): The fix of K96 holds only if the whole shard is quiet. Nothing is lost, and no export claims too much.
+- [Y372: one shelved open decision stops a signer while the stores are down (open)](storage/bugs/y372-a-shelved-open-decision-stops-a-signer.md): An inbox's page fails if one of its entries needs a store. The signer then votes on nothing new, in any of its committees.
+- [Y374: a shelved open decision cannot be withdrawn while the stores are down (open)](storage/bugs/y374-a-shelved-open-decision-cannot-be-withdrawn.md): The command line reads a decision before it votes. If the pack is lost, that read also calls an open decision `interrupted`.
 - [Z30: A damaged base made a node drop its whole archive](storage/bugs/z30-a-damaged-base-dropped-the-archive.md)
 - [Z31: a backup deleted the last copy of what the shelf had lost](storage/bugs/z31-a-backup-deleted-the-last-copy.md)
 - [Z31, first half: Nodes dropped entries that both stores had lost](storage/bugs/z31-nodes-dropped-what-both-stores-had-lost.md)
@@ -556,6 +564,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y17: A credential for `treasury` also read `treasury2`](serving/bugs/y17-a-scope-covered-its-neighbours.md)
 - [Y161: honest payers use up the pace of the ledgers' reads](serving/bugs/y161-paced-reads-fail-while-a-shard-is-down.md)
 - [Y162: attestations that wait for a down shard fill a node](serving/bugs/y162-attested-decisions-fill-a-node.md)
+- [Y387: after a restore, honest proofs that run at once time out](serving/bugs/y387-proofs-at-once-time-out.md)
 - [Z7: A thief with the backend's token kept out every stop](serving/bugs/z07-a-thief-kept-out-every-stop.md)
 - [Z56: One tenant stopped every node by reading a founding](serving/bugs/z56-reads-of-a-founding-stopped-every-node.md)
 - [Z57: Attestations of a down shard took a node past its memory, and stalled the sound shards](serving/bugs/z57-attestations-of-a-down-shard.md)
@@ -851,6 +860,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y283 to Y285: three faults in the read of reports](clients/bugs/y283-three-faults-in-the-read-of-reports.md): The fix of K33 let a wait pay after a freeze, stopped distant payers, and missed `verify --approved`.
 - [Y311 and Y312: the Python and TypeScript clients wait long in an overload, and at a silent node](clients/bugs/y311-y312-python-and-typescript-wait-long.md): Open. They send a shed open again until their timeout (Y311), and take 3 s to leave a node that has fallen silent (Y312). Neither gives a wrong answer.
 - [Y370: a damaged proof passes for a gap (open)](clients/bugs/y370-a-damaged-proof-passes-for-a-gap.md): A balancer that damages an approval's proof, in place of stripping it, still makes a Python payer that allows gaps pass that approval for good.
+- [Y381: one passing refusal ended a TypeScript inbox](clients/bugs/y381-one-refusal-ended-a-typescript-inbox.md): The failure of a late committee's read was kept for ever. It now ends only the stream on which it came.
 - [Z1: A stopped decision was paid on the receipt of a node that had left](clients/bugs/z1-a-departed-nodes-receipt-was-paid.md)
 - [Z50: an edited export is called complete, though it lacks an approval](clients/bugs/z50-an-edited-export-lacks-an-approval.md): Fixed for a minority of wrong clocks. A list that was signed under one fast clock, beside one dead node, vouched for a time that had yet to come. It now signs the time of the log.
 - [Z51: an open that was called refused ran later](clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md): A client took its first attempt for the only copy, though a balancer may have repeated it. A stream now carries no write until it is too late to repeat the stream, and an answer over HTTP/1.1 shows whether anything has read it on the way.
@@ -891,6 +901,10 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y304: the page's server did not resend a stop](payments/bugs/y304-the-pages-server-did-not-resend-a-stop.md)
 - [Y305: a promise of 0.10.0 was paid although its wait rested on a revoked key](payments/bugs/y305-a-promise-lost-its-approvers.md)
 - [Y306: a relay stayed with a node of 0.10.0](payments/bugs/y306-a-relay-stayed-with-a-node-of-0-10-0.md)
+- [Y373: no alarm for an approval that is given up (open)](payments/bugs/y373-no-alarm-for-an-approval-that-is-given-up.md): Under a record that has replaced a lost one, the relay misses its alarm if a backend's question ends the payment first.
+- [Y380: after a spell of fast clocks, the relay missed stops and called itself healthy](payments/bugs/y380-the-search-for-stops-went-blind.md): The search kept its place by the shard's clocks, and never moved it back. It now begins again when they have gone back.
+- [Y382: each vault fetched the same parents of the final block](payments/bugs/y382-each-vault-walked-the-same-parents.md): The cache of parents was filled only after each call. One vault now fetches a parent while the others wait.
+- [Y383: an old rejection closed its reference for good](payments/bugs/y383-an-old-rejection-closed-its-reference.md): The gate sealed `unknown` for a rejection that it could not vouch for. It now gives that answer and keeps nothing.
 - [Z1: The gate paid a stopped transfer on a departed node's receipt](payments/bugs/z1-the-gate-paid-a-stopped-transfer.md)
 - [Z2: An interrupted `add` left an address that could not pay, or stopped the gate](payments/bugs/z2-an-interrupted-add.md)
 - [Z3: the advice for a hold paid twice](payments/bugs/z3-the-advice-for-a-hold-paid-twice.md)
@@ -970,6 +984,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y233: in an overload, votes wait three times as long as in 0.10.0](speed/bugs/y233-votes-wait-longer-in-an-overload.md): Mended in part, with Y241. The votes of an overload's first opens still wait longer.
 - [Y234: a starved leader with little to do can stay for over eight seconds](speed/bugs/y234-a-starved-leader-with-little-to-do-stays.md): One likely cause is mended, but the long stay did not show again, with or without that. So it stays open.
 - [Y241: under a client of 0.10.0, overloaded nodes let decisions expire](speed/bugs/y241-an-old-client-drowns-new-nodes.md): If a host stole time from overloaded nodes, 10 to 20% of the decisions that they accepted from a Rust client of 0.10.0 expired. The overload lay in the client, behind its window, and the nodes now take a full window for a long wait. That ended the expiries in four real runs of five.
+- [Y386: beside a dead shard, an idle node refused opens of sound shards](speed/bugs/y386-a-dead-shard-passes-for-an-overload.md)
 - [Z80: nearly every expiry makes every node sync](speed/bugs/z80-every-expiry-makes-every-node-sync.md): Fixed at level 9. A lease that was taken after an expiry seldom covered the shard's next one. At the peak, nodes with no replica took 67 of 98 cores.
 - [Z81: leaders hand over where all machines fare alike](speed/bugs/z81-leaders-hand-over-by-noise.md): A pressed leader picked whichever follower looked best at that instant. It now compares what has lasted.
 - [Z82: a request stayed with a dead replica](speed/bugs/z82-a-request-stays-with-a-dead-replica.md): A request that had moved twice stayed with its third node, even if that was silent. A small one now leaves whenever some other node answers.
@@ -1062,3 +1077,4 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y225: three checks of the gate had lapsed](testing/bugs/y225-three-checks-of-the-gate-had-lapsed.md): Fixed in the tests. Moving the gate's key into its token had left three facts untested. Restoring one showed a mistake in the seeded thief (Y226).
 - [Y232: nothing checked an open that the bench dropped](testing/bugs/y232-nothing-checks-an-open-that-the-bench-drops.md): The bench dropped an open that was not admitted, exited with 0, and did not check that the open had no effect. It now checks that, and says how many it dropped.
 - [Y310: the bench took a quota's refusals for broken promises](testing/bugs/y310-the-bench-took-a-quota-for-a-breach.md): On a credential with a quota, `quorate bench` reported violations that were none.
+- [Y375: two tests failed once each under load](testing/bugs/y375-two-tests-failed-once-under-load.md): One raced a node, and is mended. The other asserts a speed, and is unchanged.

@@ -35,7 +35,8 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.
 - Killing a founder early in its first start once stopped every shard until `--accept-empty`. A later tester killed one founder of three at nine moments, and stopped nothing.
 - [The testers of the last fixes](testing-level-9-and-its-mends.md#leads-that-nobody-has-followed) each saw something once, and did not trace it: a rekey that ended as `UNKNOWN`, a running node that was inspected as `list_is_older`, and a founding that waited for `--accept-empty`.
-- A lock stands still at 40% packet loss on the node through which it hears the fleet. It did so before the soundings too.
+- In seed 2200005034, a report was [refused as `name_taken`](open-seeds.md#the-sweeps-of-0110) after most of the fleet had gone back. Nobody has traced it. Seed 2000105842 fails by the fault of the judge of foundings, whose excuse for it was too wide. Nobody has traced seed 2100007782 either, which by its message is Y194, or replayed 2100021323 with the fix of Y193.
+- `an_abuser_of_a_running_cluster_needs_a_credential_of_its_own` [failed once on a loaded machine](bugs/y375-two-tests-failed-once-under-load.md), since it asserts a speed. Another test failed once for a cause that is not known, and the same file has it.
 - The page still shows a raw message for a vote with a read-only token, and its search matches only prefixes (V27).
 - Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.
 - In a chain of three half-connected nodes, the middle one can make no fallback read (Q2). A fleet that an earlier release restored keeps the old names of its zones (A9).
@@ -63,6 +64,10 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - An expired, damaged archive file behind a hollow base stays damaged if all peers have dropped it and the retention was lifted.
 - A new machine's template has no `shelf_file`, and `can-stop --wipe` does not mind the last nodes that have one.
 - A sweep keeps waiting for a prepared node after its contact is dropped, until its leader restarts, since `Poll::named` only grows.
+- A patient leader's sweep [asks nodes directly](../fleet/bugs/y299-a-sweep-by-everyone-took-over-ten-seconds.md) only if at most four are unheard.
+- An order with no valid signature that enters at an empty node [still spares the nodes that it names](../consensus/bugs/y363-a-status-beside-an-empty-disk.md).
+- Cuts that each fall within a pause of the leader [may count for a time lock](../rules/bugs/y286-one-stuttering-node-stops-every-lock.md), as in 0.10.0. A stutter that misses under a sixteenth of the time slows a lock, and so does a leader whose own links lose packets.
+- In the first 2 s of a shard's outage, a connection with many requests for it [can still set a ceiling on opens](../speed/bugs/y386-a-dead-shard-passes-for-an-overload.md).
 - A deadline that fast clocks had allowed is still taken where only two replicas run and one stays fast (K43).
 - A retention's clock stops during its read of the roster at each step, which by calculation is a few percent across regions.
 - A certificate that the retention drops within its generation keeps its share of the gate's limits until its deadline.
@@ -83,9 +88,10 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - Nobody but their authors has tested the fixes of Y103, Y131 to Y137, Y141 to Y145, Y147, Y151 to Y154, Y163 and Z71, the page's fix of Z54, or the Python and TypeScript sides of Z1 and Z13. Many first fixes of 0.11.0 had regressions or ways round, so expect some here.
 - The probe, through a balancer, of an old node that is cut off but alive.
 - The [leads of the last testers](testing-level-9-and-its-mends.md#leads-that-nobody-has-followed).
-- With an open decision whose entry is only on the shelf, and both stores down: the gate, a signer, an inbox and a list with payloads.
-- The rule for a client's full window (Y241) beside a dead shard, in a storm, on a far connection with 55,000 requests a second, or under a bulk open of 100,000 on a slow node.
+- With an open decision whose entry is only on the shelf, and both stores down: the gate, and a list with payloads.
+- The rule for a client's full window (Y241) in a storm, on a far connection with 55,000 requests a second, or under a bulk open of 100,000 on a slow node.
 - No seed draws newcomers with blank disks, or a rollback that `node.peers.progress` would notice.
+- A stuttering node beside a time lock in a fleet of over 20 nodes, or with two zones.
 - `--give-up-timeline` during the upgrade, a shard's loss in a partial pardon, and a power cut while the index of references is made anew.
 - No seed draws a shard with no room for proposals. M93's rule was not measured for false alarms, and the floods that found M60 were not measured again.
 - No tester has run the fixes of M81, M103, M106, M107, M110, M116, M120, M125, M126, the rest of M77, or the last mend of E22. Those of M8, M58, M67, M90 and M93 ran only under related faults. Testers found regressions in many other fixes, so expect some here.

@@ -71,7 +71,7 @@ A lead from its reading became [Y331](../storage/bugs/y331-an-unread-entry-passe
 | [Y283](../clients/bugs/y283-three-faults-in-the-read-of-reports.md) | K33's fix let a wait return an approval as payable 7 s after a freeze | 10 of 10 |
 | [Y284](../clients/bugs/y283-three-faults-in-the-read-of-reports.md) | It also stopped distant payers after a routine rotation | 4 of 4 |
 | [Y285](../clients/bugs/y283-three-faults-in-the-read-of-reports.md) | `verify --approved` was a way round it | 3 of 3 |
-| Y286 | With the soundings, one stuttering node stopped every lock that was near its end | 6 of 6 |
+| [Y286](../rules/bugs/y286-one-stuttering-node-stops-every-lock.md) | With the soundings, one stuttering node stopped every lock that was near its end | 6 of 6 |
 | [Y370](../clients/bugs/y370-a-damaged-proof-passes-for-a-gap.md) | A damaged proof is a way round K13's fix | 33 of 421 random rounds |
 | [Y371](../storage/bugs/y371-a-neighbours-decision-breaks-a-quiet-series.md) | K96's fix needs a whole shard to be quiet | 2 of 2 |
 
@@ -94,10 +94,10 @@ With 36 nodes and 8 shards the last figure was 1.21, against 0.55 before the fix
 
 | Find | What it showed | Runs |
 |---|---|---|
-| Y362 | A later census of a bare majority replaced a full one, and one disk of the copy won | 3 of 3 |
-| Y363 | Y267 remained beside one empty disk, in any fleet that had ever moved a shard | 2 of 2, in each of two forms |
-| Y360 | The census made a false fork of disks that were accepted as empty, and the status offered to give up the only data | 3 of 3 |
-| Y361 | A census from before a growth did the same within the bounds | 6 of 6 |
+| [Y362](../consensus/bugs/y360-faults-of-the-census.md) | A later census of a bare majority replaced a full one, and one disk of the copy won | 3 of 3 |
+| [Y363](../consensus/bugs/y363-a-status-beside-an-empty-disk.md) | Y267 remained beside one empty disk, in any fleet that had ever moved a shard | 2 of 2, in each of two forms |
+| [Y360](../consensus/bugs/y360-faults-of-the-census.md) | The census made a false fork of disks that were accepted as empty, and the status offered to give up the only data | 3 of 3 |
+| [Y361](../consensus/bugs/y360-faults-of-the-census.md) | A census from before a growth did the same within the bounds | 6 of 6 |
 | [Z74](../fleet/bugs/z74-a-power-cut-after-a-growth.md) | It remains for a growth by less than double | 2 of 2, and 4 of 60 random growths |
 
 These held:

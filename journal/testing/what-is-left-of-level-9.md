@@ -8,19 +8,25 @@ The [known issues](../../docs/known-issues.md) have the symptoms, a [table](know
 
 | Kind | In order |
 |---|---|
-| Losses and wrong answers, with a fix left to try | Y362, Y363, Y370, K12, K33 at the gate, Z53's old payer, and what is left of Y267, Y205, Y111, Z6, Z35 and Y250 |
+| Losses and wrong answers, with a fix left to try | Y370, K12, K33 at the gate, Y374, Y373, Z53's old payer, and what is left of Y267, Y205, Y111, Z6, Z35 and Y250 |
 | The same, past the bounds or with an argument that no cure exists | K2, Z4, Z38, Z50, K108, K4, K22 to K26, K30 |
-| Stalls that this level's fixes brought | Y286, Y360, Y361, a log that grows once both stores have lost a pack (Z31), Y233, Y234, and what is left of Y241, Y161, Y162, Y218 and Y240 |
-| Other stalls | Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
+| Stalls that this level's fixes brought | Y372, Y387, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y241, Y161, Y162, Y218 and Y240 |
+| Other stalls | Y330, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
 | A thief or a tenant delays the others | Z7, M119, M60, M103, M107, M110, H14, V10, W3, P45, J23, T12, E39 |
 | Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's return (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
-| Needless refusals and holds, and missing words | M22, Y371, M108, K47, K15, K103, K74, Z14, Z61, Z19 |
+| Needless refusals and holds, and missing words | M22, Y371, Y385, M108, K47, K15, K103, K74, Z14, Z61, Z19 |
 
 These have a next step that is already known:
 
 | Bug | Next step |
 |---|---|
 | [Y370](../clients/bugs/y370-a-damaged-proof-passes-for-a-gap.md) | Fetch the certificate by itself, and wait if that cannot be read either |
+| [Y372](../storage/bugs/y372-a-shelved-open-decision-stops-a-signer.md) | An entry that is `busy` must not fail the inbox's whole page |
+| [Y373](../payments/bugs/y373-no-alarm-for-an-approval-that-is-given-up.md) | Raise the alarm by the decision's outcome, and not by the gate's promise |
+| [Y374](../storage/bugs/y374-a-shelved-open-decision-cannot-be-withdrawn.md) | A rejection or a withdrawal must not need the payload, and a lost pack must not make an open decision `interrupted` |
+| [Y330](../storage/bugs/y330-damaged-checkpoints-kept-a-replica-closed.md) | Its fix lost a last copy, and was taken back. Keep the sound entries until they have been compared, or lend from the folder that was set aside |
+| [Y387](../serving/bugs/y387-proofs-at-once-time-out.md) | Hold proofs to no rate while proving is open |
+| [Y324](../storage/bugs/y324-a-lost-pack-that-the-retention-has-cut.md) | Let the shard list a new pack of the remaining entries, which would also mend Z31 |
 | [K12](../clients/wrong-payments-by-design.md#the-withdrawn-payment) | A withdrawal keeps its reference against the same payload, within its epoch |
 | [K33](../clients/bugs/k33-a-reported-leaver-was-paid.md) | Sign the reported keys in the attestation |
 | [Z53's old payer](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md) | The cure was built and reverted, since 12 fixed seeds never finish their upgrade. It needs a simulated operator who does, and a second reading of that |
@@ -36,8 +42,8 @@ These have a next step that is already known:
 
 ### With no test that is expected to fail
 
-- Wrong answers and losses: Y362, Y363, Y370 and the rest of Y250.
-- Stalls and refusals: Y286, Y360, Y361, Z74, Y371, Z2, Z76, Y234, and the rests of E22, J27, Y321, Y161, Y162, Y241, Y218, Y240, Z60, U3, M77 and Z19.
+- Wrong answers and losses: Y370, Y373, Y374 and the rest of Y250.
+- Stalls and refusals: Y372, Y324, Y371, Z2, Z76, Y234, and the rests of Y385, E22, J27, Y321, Y161, Y162, Y241, Y218, Y240, Z60, U3, M77 and Z19.
 - The rows of speed: Z80 to Z84, K78, K80, K81, V12's waits, V18, Y183 and lossy links. So is the console's part of Z61.
 
 ### Only weighed on paper
@@ -49,7 +55,7 @@ No fix was built for these, so none counts as a real attempt that failed.
 | K11, K12, K14, K18, K36, K42, K98 | [Payments that were called wrong by design](../clients/wrong-payments-by-design.md) |
 | K15, K23, K30, K47, K74, K103 | [Where waiting is safe in both executions](../rules/choices-past-the-bounds.md) |
 | K5, K41, K73 | [Where a wait was weighed](../storage/bugs/k41-waits-that-were-weighed.md) |
-| Z50, E39, T12, M108, Y194 | Each bug's own file |
+| Z50, E39, T12, M108, Y194, Y324, Y387, and Y370 to Y374 | Each bug's own file |
 
 K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K104 were not taken up, and neither was [K112](open-finds.md#seen-but-with-no-test).
 
@@ -57,21 +63,23 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 
 | Promise | What changed |
 |---|---|
-| D | Once a disk has run short, the payload and the certificate of a decision that has been open for longer than the shelf's window need a store ([Z40](../storage/bugs/z40-an-open-decision-filled-the-disks.md)). Before, that disk filled |
+| D | Once a disk has run short, the payload and the certificate of a decision that has been open for longer than the shelf's window need a store ([Z40](../storage/bugs/z40-an-open-decision-filled-the-disks.md)). Before, that disk filled. With both stores down, a signer and the command line then fail too (Y372, Y374) |
 | The gate's `never` | A record that has replaced a lost one never vouches it ([Z4](../payments/bugs/z4-a-paid-reference-was-vouched-never-paid.md)). Its stopped and lapsed transfers read `unknown` for good |
 | Recovery with no operator | If most disks go back unnoticed and the power fails, a minority with the newest records [no longer heals the fleet by itself](../consensus/a-census-of-the-disks.md#cost) |
 | A member's power | Any one member can hold a leaver's unpaid approvals until a pardon ([K33](../clients/bugs/k33-a-reported-leaver-was-paid.md)) |
 
 ## Fixes that no second tester has tried
 
+- The mends of what the second testers found: Y286, Y287, Y360 to Y363, Y380 to Y383, Y385, Y386, and the age of a payer's answer about reports. At most their authors have rerun the testers' cases. Y380's test covers only its rule.
 - K17, K43's new wait, K100, K111, K117, Y257's vouchers, and the last mends of Y111 and Y112, which need a resume with memory.
-- Y260, Y261, Y231, Y290, K92, Y234, Y299, and Y320 to Y322.
+- Y260, Y261, Y231, Y290, K92, Y234, Y299, and Y320 to Y323.
 - Y280 to Y282, and the collector's window itself, which need over 1,150 nodes.
 - From before: Y134, Y136, Y103, Y183, Y190, Y240, Z71, V33, the page (Z54), and Z13 in Python and TypeScript.
 
 ## Changes that nobody else attacked on paper
 
 - The mends of Y266 to Y268, which let only an order spare silent nodes, and the mark after an expiry (Y288).
+- The four ways of the soundings (Y286, Y287), the mends of the census (Y360 to Y363), readiness after a wipe (Y323), and Y380 to Y386.
 - The mends of the collector's window (Y280 to Y282), the wait of a deadline (K43), and a roll call's late answers (Y299).
 - The spare room that only a node's own writes draw on (M113), the step back in a store's recovery (Y322), and a node of 0.9.0 that never met its fleet (Y321).
 - The remembered reads of a down shard and the pool for attested voters (Y161, Y162), the rate of large checks (K52), and stops that pass a full node (Z7).
@@ -91,15 +99,17 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 | Test | What it lost |
 |---|---|
 | The history checker's lease of expiries | It allowed 50 ms for each shard, and now the promised second. That is looser under 20 shards |
-| The judge of foundings | It [excuses two more cases](open-seeds.md#the-sweeps-of-0110), in which a founding cannot have run twice |
+| The judge of foundings | It [excuses one more case](open-seeds.md#the-sweeps-of-0110), in which a founding cannot have run twice. A second model found that sound, and another excuse too wide, which was taken back |
 | The test of Y230 | It checks no advice if the shard has already left the node |
+| The gate's seeded thief | Since Y383 it no longer counts the `unknown` of a rejected decision as a seal. No second model has read that |
 
 ## Checks that have not run
 
 - `audit/run`, whose four failures on a busy machine are still not traced. It takes forty minutes of a quiet machine.
-- All the planted bugs together, and a large sweep of seeds on the last fixes. [The last sweep](open-seeds.md#the-sweeps-of-0110) ran before them.
+- All the planted bugs together, `duplicates`, and a large sweep of seeds on the last fixes. [The last sweeps](open-seeds.md#the-sweeps-of-0110) ran before them. Nobody has confirmed that Y299's seed passes with its final fix.
+- Any run at scale since `72d05515`. So the costs of the census, of the soundings and of a starved leader's handover on a large fleet are only calculated.
 - A tester's record of clients' requests against every promise, after the last fixes.
-- V32, V33, K17, M126, Y105, Y197, Y214, Y280 to Y282, Y299, Y322 and Y331 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
+- V32, V33, K17, M126, Y105, Y197, Y214, Y280 to Y282, Y299, Y322, Y323 and Y331 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
 - The spare room on ext4 or XFS. It has run only on tmpfs.
 - The floods that found M60, since its checks have a rate.
 - No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate), though a tester did.
@@ -109,6 +119,10 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 - A far client in a real overload, since it has lost the slow window (Y240).
 - No cost is measured across regions, and no long time lock there. The window is expected to pass only 150 rotations a second there.
 - The detours on [small machines](../speed/crowding.md), since a node reports crowding later.
+
+## Tests that can fail now and then
+
+Two assertions of `missed` in the bench's tests [rest on time](bugs/y375-two-tests-failed-once-under-load.md), and one has failed once. They need a form that does not. A test of certificates has also failed once, and its message was lost.
 
 ## First cases that no longer run as written
 

@@ -10,7 +10,7 @@ A roll call asks its last few unheard nodes directly, at every deadline. Nobody 
 
 Our first guess was that the pause had lengthened the estimate of a round trip. That was true, but it would have cost only 2 s.
 
-**Fix.** A roll call's next try waits a millisecond if answers have come in since the last pass. In the seed, the shard then serves at 15.0 s, and the seed passes.
+**Fix.** A roll call's next try waits a millisecond if answers have come in since the last pass. In the seed, the shard then serves at 15.0 s, and the seed should pass. That it does with the final fix was not confirmed.
 
 **Test.** `a_roll_call_shows_the_answers_that_come_in_with_its_deadline`, in the witness's `relay/waves/tests.rs`. We did not show it on real processes, where it also needs lost frames.
 
