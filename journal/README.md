@@ -89,7 +89,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y163: a time lock beats a veto while the links flap](rules/bugs/y163-a-lock-beats-a-veto-under-flapping-cuts.md): The first fix of Z72 counted the last second of every cut, so short cuts added up, which broke promise L. No release had this bug.
 - [Y171: a lock stands still across very distant regions](rules/bugs/y171-a-lock-stands-still-across-very-distant-regions.md): Mended at level 9. The fix of Y163 had brought Z72 back where regions are 300 ms or more apart.
 - [Y172: cuts of under a second count for a lock](rules/bugs/y172-cuts-under-a-second-count-for-a-lock.md): Mended at level 9, and still in 0.10.0. A veto could lose while the links flapped quickly, which broke promise L.
-- [Y286 and Y287: one stuttering node stops every ending time lock](rules/bugs/y286-one-stuttering-node-stops-every-lock.md): Mended. The [soundings](../soundings.md) brought it, so no release has it. It broke promise L and the rule that a minority's fault costs only time.
+- [Y286 and Y287: one stuttering node stops every ending time lock](rules/bugs/y286-one-stuttering-node-stops-every-lock.md): Mended. The soundings brought it, so no release has it. It broke promise L and the rule that a minority's fault costs only time.
 - [Y320: after a short retention was raised, a fresh request read `past_retention`](rules/bugs/y320-a-raised-retention-forgot-what-never-ran.md)
 - [Z55: a deferred vote is misdated, and an old winner reads `interrupted`](rules/bugs/z55-a-misdated-vote-and-a-forgotten-winner.md): Fixed. An audit dated a decision too early if a deferred vote approved it. After a shard's loss, only the last 64 winners were found.
 - [Z72: across regions, neighbours' rotations stopped a time lock](rules/bugs/z72-neighbours-rotations-stop-a-time-lock.md)
@@ -984,6 +984,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y233: in an overload, votes wait three times as long as in 0.10.0](speed/bugs/y233-votes-wait-longer-in-an-overload.md): Mended in part, with Y241. The votes of an overload's first opens still wait longer.
 - [Y234: a starved leader with little to do can stay for over eight seconds](speed/bugs/y234-a-starved-leader-with-little-to-do-stays.md): One likely cause is mended, but the long stay did not show again, with or without that. So it stays open.
 - [Y241: under a client of 0.10.0, overloaded nodes let decisions expire](speed/bugs/y241-an-old-client-drowns-new-nodes.md): If a host stole time from overloaded nodes, 10 to 20% of the decisions that they accepted from a Rust client of 0.10.0 expired. The overload lay in the client, behind its window, and the nodes now take a full window for a long wait. That ended the expiries in four real runs of five.
+- [Y376: a large batch on starved nodes keeps out brief opens (open)](speed/bugs/y376-a-large-batch-keeps-out-brief-opens.md): A batch's full window passes for an overload. The node then refuses that credential's brief opens until 15 s after the batch has ended.
 - [Y386: beside a dead shard, an idle node refused opens of sound shards](speed/bugs/y386-a-dead-shard-passes-for-an-overload.md)
 - [Z80: nearly every expiry makes every node sync](speed/bugs/z80-every-expiry-makes-every-node-sync.md): Fixed at level 9. A lease that was taken after an expiry seldom covered the shard's next one. At the peak, nodes with no replica took 67 of 98 cores.
 - [Z81: leaders hand over where all machines fare alike](speed/bugs/z81-leaders-hand-over-by-noise.md): A pressed leader picked whichever follower looked best at that instant. It now compares what has lasted.
@@ -1032,7 +1033,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
 - [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
 - [Six cures of level 8, tried on real processes](testing/six-cures-on-real-processes.md): A model that wrote none of them tried the cures of M13, M104, T14, V10 and D2, and old executors beside rejections with reasons. It found no wrong answer and no loss. D2's own case, machines that resume with their memory, was not reached.
-- [Testing level 9, and then its mends](testing/testing-level-9-and-its-mends.md): Three testers took the whole system, and others then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
+- [Testing level 9, and then its mends](testing/testing-level-9-and-its-mends.md): Three testers took the whole system, and five more then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
 - [Tests and documents that gave way](testing/tests-that-gave-way.md): Which weakened tests and promises of 0.8.0 are restored, and what a second reader said of the tests that changed since.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
 - [The floor, stamps and signed reads on real processes](testing/the-floor-stamps-and-signed-reads-on-real-processes.md): A model that wrote none of these tried to break them from the manual, with the command line, release 0.9.0 and a relay of its own. It found no loss and no wrong payment, and two smaller faults.

@@ -62,6 +62,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | H14 | A shard uses more memory than its part of the budget. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | V12 | Votes wait for up to 3 s as an overload begins, and waits can stay high for five seconds after it. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y233 | As an overload begins, the slowest votes wait up to three times as long as in 0.10.0, and sometimes longer. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
+| Y376 | During a very large batch of opens, and for 15 s after it, a node refuses that credential's opens that have under six seconds to live. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y240 | A Rust client gives up opens for up to ten round trips after an overload has ended, or longer if its shard used to be near. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y311 | In an overload, an open from Python or TypeScript waits for its whole timeout. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | V12 | A node refuses some opens of a load that it could carry. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |

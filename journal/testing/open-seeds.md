@@ -260,7 +260,7 @@ The aim was no wrong answer, and the run missed it: three seeds showed one bug t
 | 2000102166 | Product, a copy that is never dropped | A shard lost three disks of five, and with them a move that had added two learners. Each learner takes the other's polls for a sign that it is needed, so neither asks to leave. Both nodes are ready. The judge noticed only because the audit of such a copy never ends, as in the next row | Open as V32, with `strays::two_learners…`, which also shows the way round. 0.9.0 counts polls in the same way |
 | 2000103027 | Product, an audit that never ends | A former learner rightly kept its copy, since the voters had lost that history. The audit reads only applied entries, and with no leader the copy never applies its last one. So `log/unvetted` stays. The judge's message says that a segment is withheld, but none is, and the node is ready | Mended since, as [V33](../storage/bugs/v33-an-audit-never-ends.md) |
 | 2000102013 | Judge, and a needless look by the product | No roll was missing. A node crashed just after a rollover, and the segment before had been deleted. Recovery tried the next older one, from before a leap in the numbers, found that it did not lead to the new head, and had it inspected. The node was `damaged` for under 20 ms, and nothing needed repair | Mended since in the product, as [Y322](../storage/bugs/y322-recovery-stepped-back-over-a-deleted-segment.md). The judge could have looked again after 160 ms, but a repair in that time could hide a missing roll |
-| 2000105842 | Judge | "Founded again". A restore lost a committee, and its founding was rightly refused as `interrupted`. Its saved chain was then proved, by a request that timed out at the gate. The founding was sent again, and was answered as any retry is | [Mended since](#the-sweeps-of-0110) |
+| 2000105842 | Judge | "Founded again". A restore lost a committee, and its founding was rightly refused as `interrupted`. Its saved chain was then proved, by a request that timed out at the gate. The founding was sent again, and was answered as any retry is | Open. [Its excuse was taken back](#the-sweeps-of-0110) |
 | 2000106200 | Judge | As in [the deferral after two restores](#a-deferral-after-two-restores) | It passes with that mend, which `c86d8647` lacks |
 | 2000108428 | Judge, traced in part | A lock of 2 s opened 5.2 s after its proposal was sent, where 4.4 s are allowed at any distance. The zones were up to 200 ms apart and a sync took 50 ms, so the approval alone was answered after 1.2 s. Without the flood beside it, it takes 5.0 s. We did not print the slices of its clock | Not mended. As [above](#a-late-lock-over-distant-zones), the judge should allow for the distance |
 
@@ -292,7 +292,7 @@ For 2100021323 we first blamed the judge, which allows nothing for distance, and
 - A founding with no stamp, in the generation that first acknowledges it, if the faults have never gone past the bounds of its shard. Only a loss can take a founding away. The judge used to ask for generation 0, but a mere restart raises that number too. Within the bounds, a founding that vanishes is a breach of P1, which the checker judges.
 - A committee whose true chain was sent as a proof since the last restore, and not refused. The proof brings it back, and its founding is then answered as any retry is. That was 2000105842. A second model found this excuse too wide, since it also held before the proof had landed, and after a later wipe. It is taken back, so that seed fails again by the judge's fault.
 
-**The second sweep,** at `f1f750e1`, has these cures but that of Y299. Four of its first 7,000 seeds failed, of which 6,000 were from 2200000000 and 1,000 from 3200000000.
+**The second sweep,** at `f1f750e1`, has these cures but that of Y299. Four of its first 7,000 seeds failed, of which 6,000 were from 2200000000 and 1,000 from 3200000000. It ended with 9,000 seeds and no further failure.
 
 | Seeds | Whose fault | Cause | What became of it |
 |---|---|---|---|

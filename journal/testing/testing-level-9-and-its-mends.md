@@ -1,6 +1,6 @@
 # Testing level 9, and then its mends
 
-> Three testers took the whole system, and others then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
+> Three testers took the whole system, and five more then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
 
 All testers were models that had not written the code. They ran unchanged programs as separate processes, on a shared and busy machine. A find had to repeat, and to pass with its trigger left out. Their scripts are not kept, so each bug's file has its recipe. The first three began at `72d05515`.
 
@@ -108,12 +108,68 @@ These held:
 - 52 mixtures with a minority of a copy's disks showed `FORKED`, and either choice worked. In two, most of a shard was the copy's, and its decision read `open`. Twelve more with a dead or empty node kept the approval.
 - All but one of about 210 ragged power cuts with dead nodes. That one waited for `--accept-empty`, which the rig had skipped.
 
+## The fixes of the gate, the daemons and the payers
+
+This tester and the next two took `0105aa27`, or a build near it.
+
+| Find | What it showed | Runs |
+|---|---|---|
+| [Y380](../payments/bugs/y380-the-search-for-stops-went-blind.md) | After a spell of fast clocks the relay missed stops for good, and one was paid after a restore. It is a way round Y301's fix | 4 of 4 |
+| [The mend of Y284](../clients/bugs/y283-three-faults-in-the-read-of-reports.md#the-mends-own-fault) | Payers paid 7 to 9 s after a retired key had been reported | 8 of 8 |
+| [Y382](../payments/bugs/y382-each-vault-walked-the-same-parents.md) | Z6's fix made 9,800 calls for 100 vaults, and a new payment waited 66 s | 2 of 2 |
+| [Y383](../payments/bugs/y383-an-old-rejection-closed-its-reference.md) | Y300's fix closed a rejected reference for good, and let a relay end an approved transfer | 2 of 2, in each of three forms |
+| [Y381](../clients/bugs/y381-one-refusal-ended-a-typescript-inbox.md) | After M77's fix, one passing 401 ended a whole TypeScript inbox | 2 of 2 |
+| [Y373](../payments/bugs/y373-no-alarm-for-an-approval-that-is-given-up.md) | After Y300's fix, an approval was given up with no alarm | 9 of 10 approvals |
+
+These held:
+
+- Six first cases of the vault, the page's stop, and the three cases on retired keys, once each. All of 1,343 stops under faults reached the gate in time.
+- 15 recorded runs for promise G, with 20,957 requests under 404 faults and 2,390 transactions. The judge caught all 29 planted lies. Three more runs ended in the documented wait for empty disks, and ran clean once the rig copied `node.peers.progress` too.
+- A dead fork of 20 blocks did not read as paid, where it did before the fix.
+- An executor started nothing later than 0.25 s after any of 24 freezes. A signer signed all of 200 short decisions beside a backlog of 2,400.
+
+## The fixes of disks and the shelf
+
+| Find | What it showed | Runs |
+|---|---|---|
+| [The fix of Y330](../storage/bugs/y330-damaged-checkpoints-kept-a-replica-closed.md) | A replica dropped its sound log, and with it a last copy. The fix was taken back | 5 of 9 |
+| [Y372](../storage/bugs/y372-a-shelved-open-decision-stops-a-signer.md) | After Z40's fix, a signer stopped while the stores were down | 3 of 3 |
+| [Y374](../storage/bugs/y374-a-shelved-open-decision-cannot-be-withdrawn.md) | The command line could not vote on such a decision, and a lost pack made it read `interrupted` while it was open | 2 of 2 |
+
+These held:
+
+- 420 of 422 rounds of power cuts with damaged entries, damaged checkpoints and wiped disks. There were 26 automatic cuts, and nothing acknowledged was missing. The other two rounds stalled.
+- Three runs of long decisions on tight disks, with prunes, refills and a restore. Seven runs of full disks, five of them on ext4.
+- Nodes with no shelf's file in six states, and the cases of Y320 and Y321.
+
+## The fixes of tenants and overloads
+
+| Find | What it showed | Runs |
+|---|---|---|
+| [Y386](../speed/bugs/y386-a-dead-shard-passes-for-an-overload.md) | After Y241's fix, an idle node beside a dead shard refused 11 to 22% of the opens for sound ones | 5 of 6 |
+| [Y376](../speed/bugs/y376-a-large-batch-keeps-out-brief-opens.md) | After the same fix, a large batch on starved nodes kept brief opens out for 15 s | 3 of 3 |
+| [Y387](../serving/bugs/y387-proofs-at-once-time-out.md) | After K52's fix, 18 and 15 of 23 honest proofs timed out | 2 of 2 |
+| [Y385](../fleet/bugs/y385-a-true-renewal-was-refused.md) | K60's fix refused a true renewal, and still takes one that lacks its intermediate | One run of 21 renewals |
+
+These held:
+
+- A node that was cut from its shard gave no stale answer, in about 2,500 reads and 18,500 attestations across rotations, freezes, revocations and kills.
+- With no quota, 18 of 18 rejections passed a full node, against 1 of 4 before the fix. The cases of Y162 and Z57 passed.
+- Seven mixes of wrong clocks refused no fresh open. The bench raised no false alarm in five runs under quotas and two overloads.
+
 ## The readings of changed tests
 
 | What changed | The second reader's verdict |
 |---|---|
 | The tests of K43, Y209, Y288, K96, Y111 and TypeScript's lost committee | As strict. The spell in K43's test grew from 8 to 9 s |
 | The tests of copies and growths, and the helpers that forge an unnoticed rollback | As strict, though of the simulator's scripts only the removed lines and assertions were read. Z74's test waits 120 s in place of 15, and asks for more. Y230's checks no advice if the shard has already left the node |
+| The judge of foundings | One new excuse was too wide, and was [taken back](open-seeds.md#the-sweeps-of-0110). The other looks sound |
+| The tests of M86, Y214, Y105, V32 and M63, and Z7's four | As strict |
+| The test of a refused read behind idle polls | Stricter |
+| The tests of Z40, Y122 and a disk that is full to the last byte | Z40's has disks of 6 MiB in place of endless ones. Y122's no longer checks who leads. The last removes the spare files itself, so it no longer shows that the node gives them back |
+| The veto's test of M119 | It allows a place of up to 26 where it allowed 19, though it is tighter from the veto's arrival |
+| The bench's checker | It excuses a quota's refusal of any request, even in a run with no quota |
+| The gate's seeded thief | Stricter about stops, and it follows the changed rules of Y302 and Y383. As before, it does not check that one record never turns an answer into `unknown`, or `unknown` into `never` |
 | The lines that the promises, the threat model, the audit's check of revocations and the simulator's tests of repairs, locks and runs had lost between 0.10.0 and `72d05515` | As strict or stricter |
 
 ## Leads that nobody has followed
@@ -125,5 +181,8 @@ These held:
 | The operator's tools | A rekey ended as `UNKNOWN` while the fleet committee's shard had a bare majority | Z71 on data of 0.7.0, V33 on purpose, and Y103 and Y190, which need 600 nodes. Full disks during an upgrade |
 | Locks and feeds | A client with an old cluster file learns that a node has left from an attestation, but not from `verify` or `refresh`. A release of one hold may hide a report's hold | K43's new wait, Y257's vouchers, K117, K17, the Rust library's payer by itself, and a faulty balancer before the executor |
 | Copies and growths | One inspection of a running node said `list_is_older`. A copy's node that was stopped before the census has none, so its disk should win. A node that has become sure may keep the mark of a give-up on disk until its next write | Fleets of over 13 nodes, a restore into an old fleet's own folders, and K111 on purpose |
+| The gate and the payers | A gate that goes back to 0.10.0 forgets the stops of a replaced record. The gate takes a vault's generation from an attestation of any age, which lets a relay free reservations, but not pass a limit | The replacement of all nodes behind a balancer |
+| Disks and the shelf | Two rounds stalled with two damaged replicas and a wiped one, which is probably the rest of M86 | Y206, Y331, the gate beside a shelved open decision, XFS, a spare file of 0.10.0, and whether a store that is set aside leaves room for its refill |
+| Tenants and overloads | By calculation, 127 attestations of 64 decisions for a down shard also fill Y241's window | A far connection, since the kernel could not delay packets. Remembered reads across a restore, a rollback or a change of level |
 
 No tester resumed a fleet or a copy with its memory.

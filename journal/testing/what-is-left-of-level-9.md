@@ -10,7 +10,7 @@ The [known issues](../../docs/known-issues.md) have the symptoms, a [table](know
 |---|---|
 | Losses and wrong answers, with a fix left to try | Y370, K12, K33 at the gate, Y374, Y373, Z53's old payer, and what is left of Y267, Y205, Y111, Z6, Z35 and Y250 |
 | The same, past the bounds or with an argument that no cure exists | K2, Z4, Z38, Z50, K108, K4, K22 to K26, K30 |
-| Stalls that this level's fixes brought | Y372, Y387, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y241, Y161, Y162, Y218 and Y240 |
+| Stalls that this level's fixes brought | Y372, Y387, Y376, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y241, Y161, Y162, Y218 and Y240 |
 | Other stalls | Y330, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
 | A thief or a tenant delays the others | Z7, M119, M60, M103, M107, M110, H14, V10, W3, P45, J23, T12, E39 |
 | Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's return (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
@@ -43,7 +43,7 @@ These have a next step that is already known:
 ### With no test that is expected to fail
 
 - Wrong answers and losses: Y370, Y373, Y374 and the rest of Y250.
-- Stalls and refusals: Y372, Y324, Y371, Z2, Z76, Y234, and the rests of Y385, E22, J27, Y321, Y161, Y162, Y241, Y218, Y240, Z60, U3, M77 and Z19.
+- Stalls and refusals: Y372, Y376, Y324, Y371, Z2, Z76, Y234, and the rests of Y385, E22, J27, Y321, Y161, Y162, Y241, Y218, Y240, Z60, U3, M77 and Z19.
 - The rows of speed: Z80 to Z84, K78, K80, K81, V12's waits, V18, Y183 and lossy links. So is the console's part of Z61.
 
 ### Only weighed on paper
@@ -72,7 +72,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 
 - The mends of what the second testers found: Y286, Y287, Y360 to Y363, Y380 to Y383, Y385, Y386, and the age of a payer's answer about reports. At most their authors have rerun the testers' cases. Y380's test covers only its rule.
 - K17, K43's new wait, K100, K111, K117, Y257's vouchers, and the last mends of Y111 and Y112, which need a resume with memory.
-- Y260, Y261, Y231, Y290, K92, Y234, Y299, and Y320 to Y323.
+- Y260, Y261, Y231, Y290, K92, Y234, Y299, Y322, Y323, Y206, Y331, and Z60's balancer. No tester's report names Y105, V32, M126, E22, J27, Y173, Y174, K89, K99, Y305, Y306 or the reviews' new warnings as run either.
 - Y280 to Y282, and the collector's window itself, which need over 1,150 nodes.
 - From before: Y134, Y136, Y103, Y183, Y190, Y240, Z71, V33, the page (Z54), and Z13 in Python and TypeScript.
 
@@ -101,7 +101,11 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 | The history checker's lease of expiries | It allowed 50 ms for each shard, and now the promised second. That is looser under 20 shards |
 | The judge of foundings | It [excuses one more case](open-seeds.md#the-sweeps-of-0110), in which a founding cannot have run twice. A second model found that sound, and another excuse too wide, which was taken back |
 | The test of Y230 | It checks no advice if the shard has already left the node |
-| The gate's seeded thief | Since Y383 it no longer counts the `unknown` of a rejected decision as a seal. No second model has read that |
+| The test of Y122 | It no longer checks who leads |
+| The test of Z40 | Its disks have 6 MiB, where they were endless |
+| The test of a disk that is full to the last byte | It no longer shows that a node gives its spare room back |
+| The veto's test of M119 | It allows a place of up to 26, where it allowed 19 |
+| The bench's checker | It excuses a quota's refusal even in a run with no quota |
 
 ## Checks that have not run
 
@@ -109,8 +113,9 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 - All the planted bugs together, `duplicates`, and a large sweep of seeds on the last fixes. [The last sweeps](open-seeds.md#the-sweeps-of-0110) ran before them. Nobody has confirmed that Y299's seed passes with its final fix.
 - Any run at scale since `72d05515`. So the costs of the census, of the soundings and of a starved leader's handover on a large fleet are only calculated.
 - A tester's record of clients' requests against every promise, after the last fixes.
-- V32, V33, K17, M126, Y105, Y197, Y214, Y280 to Y282, Y299, Y322, Y323 and Y331 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
-- The spare room on ext4 or XFS. It has run only on tmpfs.
+- Nobody has read the change of `so_does_one_whose_repair_waits_for_a_replica_that_is_away` [but its author](three-scripts-and-their-seeds.md), as far as the testers' reports say.
+- V32, V33, K17, M126, Y105, Y197, Y206, Y214, Y280 to Y282, Y299, Y322, Y323 and Y331 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
+- The spare room on XFS, and with a spare file of 0.10.0.
 - The floods that found M60, since its checks have a rate.
 - No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate), though a tester did.
 - Five nodes beside 0.10.0 on a quiet machine, for their CPU. [The one comparison](../speed/what-a-wake-costs.md#five-nodes) could not show a difference under 15%. The peak has not been measured since the last fixes.

@@ -10,7 +10,7 @@
 2. Start the gate and the relay, and approve a transfer with a life of 4 s.
 3. Run `quorate payment` for it again and again, until it reads `unknown`.
 
-**How it showed.** The relay's log had no `ALARM` for four of five such transfers. With an original record it had all five. Each answer was true, and nothing was paid.
+**How it showed.** The relay's log had no `ALARM` for nine of ten such transfers. With an original record it had all of five. Each answer was true, and nothing was paid.
 
 **Cause.** The question seals the reference, which drops the gate's promise. The relay's `deciding.rs` raises the alarm only for a payment that is still owed.
 

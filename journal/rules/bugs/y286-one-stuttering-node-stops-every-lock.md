@@ -1,8 +1,8 @@
 # Y286 and Y287: one stuttering node stops every ending time lock
 
-> Mended. The [soundings](../soundings.md) brought it, so no release has it. It broke promise L and the rule that a minority's fault costs only time.
+> Mended. The soundings brought it, so no release has it. It broke promise L and the rule that a minority's fault costs only time.
 
-**Found by** a model tester, on real processes, within two hours of the soundings. The model that mended it found Y287 by reading, and showed it in the simulator.
+**Found by** a model tester, on real processes, within two hours of the [soundings](../soundings.md). The model that mended it found Y287 by reading, and showed it in the simulator.
 
 **How it showed.** Of nine nodes, the one at the overlay's first position was paused for 0.6 s in every 0.75 s. It had no replica of the lock's shard, and vetoes were taken within 0.05 s. A lock of 5 s was still open after 100 s. Y287 is the same with the shard's leader paused.
 

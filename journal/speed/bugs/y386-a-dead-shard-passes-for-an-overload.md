@@ -13,4 +13,4 @@ The first such answer comes only after 2 s, and the window may be full by then. 
 
 **Cost.** While a connection meets a dead shard, a true overload that lies behind its window is seen as late as before Y241's fix. Y241's runs on real nodes were not repeated. No message is added, and neither the fleet's size nor its regions play a part.
 
-**Left.** In the first 2 s of an outage, such a connection can still set a ceiling, which lasts for 15 s and rises while waits are short.
+**Left.** In the first 2 s of an outage, such a connection can still set a ceiling, which lasts for 15 s and rises while waits are short. The same tester's large batch [still keeps brief opens out](y376-a-large-batch-keeps-out-brief-opens.md).

@@ -14,7 +14,7 @@ Two such replicas do not count for each other, since both know of damage. A memb
 A replay from the packs would keep the replica's own copy. But it would read the shard's whole life, a closed replica has no list of packs, and its leader would then replace the result.
 
 **Why it was taken back.** A second model tester had node 0 of three down for 10 to 17 s under a retention of 60 s, with no shelf, and damaged its checkpoints. The peers still kept its older ones. It dropped its whole sound log 3 s after its start, where the build before fetched an older checkpoint, replayed, and kept its log.
-One approval had rotted unnoticed on the other two nodes. Its certificate then read `interrupted`, while the good copy lay in the folder that was set aside. That breaks promise D. It is a race, and the loss showed in 5 runs of 8, against none of 3 on the build before. The rot was put in 1.5 s after that node's start, since the scrubber finds it within seconds in so small a store.
+One approval had rotted unnoticed on the other two nodes. Its certificate then read `interrupted`, while the good copy lay in the folder that was set aside. That breaks promise D. It is a race, and the loss showed in 5 runs of 9, against none of 4 on the build before. The rot was put in 1.5 s after that node's start, since the scrubber finds it within seconds in so small a store.
 There were two causes. A replay that cannot begin means only that the checkpoint before is damaged just now, and its repair may be queued. And the test that a peer has dropped the entry is always true for the index 0, which stood for the checkpoint.
 Both could be mended, but a peer that knows of no damage has not shown that it has none. The old bug loses nothing and has a way out in `--give-up-log`, so it is the lesser one. A next attempt should keep the sound entries until they have been compared, or lend from the folder that was set aside.
 

@@ -11,7 +11,7 @@
 3. In a third committee, decide 900 payloads of 120 kB, and wait for 15 s. The disks are now tight, and the open decision's entry is only on the shelf.
 4. Move both stores away. Open a new decision in each of the two committees, and start `quorate signer` with Bob's key.
 
-**How it showed.** The signer never caught up, and signed no new decision for over 40 s, until a store returned. It said that the node was stopping or reached no shard. Other keys' streams on that node were cut now and then, but still signed. That showed in 2 runs of 2. With disks of 900 MiB it signed in 0.2 s.
+**How it showed.** The signer never caught up, and signed no new decision for over 40 s, until a store returned. It said that the node was stopping or reached no shard. Other keys' streams on that node were cut now and then, but still signed. That showed in 3 runs of 3. With disks of 900 MiB it signed in 0.2 s.
 
 **Cause.** In the shard's `state/streams/mod.rs`, a page of the inbox skips only an entry that is `Interrupted`. One that is `Busy` fails the page, and the server then ends the streams.
 
