@@ -28,12 +28,12 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | K26 | An approval of a timeline that you gave up still stands. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | K23 | A thief founds a lost committee again after a rollback to level 7. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | K30 | A thief is paid although a quorum once approved the revocation of that key. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
-| Y370 (K13) | A Python or TypeScript feed that allows gaps passes over an approval for good, and tells of a loss that there was not. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
+| Y370 (K13) | A Python or TypeScript feed that allows gaps passes over an approval for good, and tells of a loss that there was not. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | Z50 | `verify` may call an edited export complete although an approval is missing. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | Y250 | `verify --at` does not say that an epoch may have been dated early. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
 | Z6 | A payment reads `paid` or `failed` by a block that the chain has undone. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
-| Y373 | The relay logs no `ALARM` for an approval that is never paid. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
-| Y374 | The command line cannot approve, reject or withdraw an open decision, and its certificate may read `interrupted` although it can still pass. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
+| Y373 | The relay logs no `ALARM` for an approval that is never paid. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Y374 | The command line cannot approve, reject or withdraw an open decision, and its certificate may read `interrupted` although it can still pass. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | K108 | A node is both written off and revived, and its new machine stops. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | E42 | The fleet does not serve again after nodes were lost during a growth. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | M63 | A shard with full disks takes no decisions, and does not free itself. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
@@ -43,7 +43,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | K74 | Opens and proposals wait while only a bare majority runs. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | E22 | After the migration, a shard's opens and its reads by reference wait. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | K9 | Old outcomes stay `busy` after an archive file was damaged on every replica, although the shelf has their entries. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
-| Y372 | While both stores of the shelf are down, a signer votes on nothing new, in any of its committees. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
+| Y372 | While both stores of the shelf are down, a signer votes on nothing new, in any of its committees. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Y321 | A prepared or reinstalled node that still runs 0.9.0 stays `down` beside upgraded nodes. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | Z74 | After a power cut just after `fleet add`, no shard serves, and a dead node can be neither written off nor revived. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Z2 | The gate's SoftHSM token no longer opens. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
@@ -62,7 +62,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | H14 | A shard uses more memory than its part of the budget. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | V12 | Votes wait for up to 3 s as an overload begins, and waits can stay high for five seconds after it. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y233 | As an overload begins, the slowest votes wait up to three times as long as in 0.10.0, and sometimes longer. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
-| Y376 | During a very large batch of opens, and for 15 s after it, a node refuses that credential's opens that have under six seconds to live. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Y376 | During a very large batch of opens, and for 15 s after it, a node refuses that credential's opens that have under six seconds to live. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | Y240 | A Rust client gives up opens for up to ten round trips after an overload has ended, or longer if its shard used to be near. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y311 | In an overload, an open from Python or TypeScript waits for its whole timeout. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | V12 | A node refuses some opens of a load that it could carry. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |

@@ -42,8 +42,8 @@ These have a next step that is already known:
 
 ### With no test that is expected to fail
 
-- Wrong answers and losses: Y370, Y373, Y374 and the rest of Y250.
-- Stalls and refusals: Y372, Y376, Y324, Y371, Z2, Z76, Y234, and the rests of Y385, E22, J27, Y321, Y161, Y162, Y241, Y218, Y240, Z60, U3, M77 and Z19.
+- Wrong answers and losses: the rest of Y250.
+- Stalls and refusals: the command line's part of Y374, Y324, Y371, Z2, Z76, Y234, and the rests of Y385, E22, J27, Y321, Y161, Y162, Y241, Y218, Y240, Z60, U3, M77 and Z19.
 - The rows of speed: Z80 to Z84, K78, K80, K81, V12's waits, V18, Y183 and lossy links. So is the console's part of Z61.
 
 ### Only weighed on paper
@@ -100,11 +100,9 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 |---|---|
 | The history checker's lease of expiries | It allowed 50 ms for each shard, and now the promised second. That is looser under 20 shards |
 | The judge of foundings | It [excuses one more case](open-seeds.md#the-sweeps-of-0110), in which a founding cannot have run twice. A second model found that sound, and another excuse too wide, which was taken back |
-| The test of Y230 | It checks no advice if the shard has already left the node |
-| The test of Y122 | It no longer checks who leads |
-| The test of Z40 | Its disks have 6 MiB, where they were endless |
-| The test of a disk that is full to the last byte | It no longer shows that a node gives its spare room back |
-| The veto's test of M119 | It allows a place of up to 26, where it allowed 19 |
+| The test of Z40 | Its disks have 6 MiB, where they were endless. A disk with room keeps that log by design |
+| The test of a disk that is full to the last byte | It no longer shows that a node gives its spare room back. Only the unit tests of `ballast.rs` do |
+| The veto's test of M119 | It allows a place of up to 16, where it allowed 9 |
 | The bench's checker | It excuses a quota's refusal even in a run with no quota |
 
 ## Checks that have not run

@@ -151,3 +151,41 @@ fn its_votes_then_wait_hardly_longer() {
     let [alone, moving] = [1, 5].map(|it| play_through(it, 3, 70, |_| 4.0).longest_wait_ms[1]);
     assert!(moving < alone * 5 / 4, "open bug K79: {moving} ms against {alone}");
 }
+
+/// A client sends 100,000 long-lived opens through its window, and repeats those that are refused. Returns for how
+/// many milliseconds after the last was taken the idle node refuses another connection's opens that live for 5 s.
+fn brief_opens_refused_after_a_batch(stolen: usize) -> usize {
+    const READ_PER_MS: usize = 220;
+    let [long, brief] = [3600, 5].map(|s| NewWork::Open { life: Duration::from_secs(s) });
+    let (start, mut node) = (Instant::now(), Opens::default());
+    let at = |ms| start + Duration::from_millis(ms as u64);
+    node.note_theft(stolen as u8);
+    let (mut left, mut unread, mut unanswered, mut began, mut ms) = (100_000, 0, 0, 0, 0);
+    while left > 0 {
+        assert!(ms < 10 * RUN_MS, "the batch never ends");
+        if unread == 0 {
+            (unread, unanswered, began) = (WINDOW.min(left), 0, ms);
+        }
+        if ms % 100 >= stolen {
+            node.advance(at(ms), at(ms) - at(began));
+            let read = READ_PER_MS.min(unread);
+            let taken = (0..read).filter(|_| node.admit(long, true, |_| false)).count();
+            (left, unread, unanswered) = (left - taken, unread - read, unanswered + taken);
+            node.note_window(unanswered as u32);
+        }
+        ms += 1;
+    }
+    let is_refused = |ms: &usize| {
+        node.advance(at(*ms), Duration::ZERO);
+        !node.admit(brief, true, |_| true)
+    };
+    100 * (ms..ms + RUN_MS).step_by(100).filter(is_refused).count()
+}
+
+#[test]
+#[should_panic(expected = "open bug Y376: ")]
+fn a_starved_node_takes_brief_opens_once_a_large_batch_has_ended() {
+    assert_eq!(brief_opens_refused_after_a_batch(0), 0, "a node that has its time refuses them");
+    let refused_ms = brief_opens_refused_after_a_batch(85);
+    assert!(refused_ms < 1000, "open bug Y376: they are refused for {refused_ms} ms");
+}

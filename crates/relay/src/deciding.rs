@@ -382,3 +382,73 @@ fn by_bytes(certificates: Vec<Certificate>) -> Result<Vec<Vec<Certificate>>> {
     }
     Ok(batches)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ethereum::Ethereum;
+    use crate::node::{Node, Trouble};
+    use crate::{GateSocket, Host, Options, Relay};
+    use futures_util::future::BoxFuture;
+    use quorate_client::Client;
+    use quorate_crypto::{Hash, SecretKey};
+    use quorate_gate_api::Account;
+    use quorate_policy::Address;
+    use serde_json::{Value, json};
+
+    struct Silent;
+
+    impl Host for Silent {
+        fn document(&self, _: Hash) -> Result<Option<String>> {
+            Ok(None)
+        }
+
+        fn event(&self, _: &Event) {}
+
+        fn note(&self, _: &str) {}
+    }
+
+    impl Node for Silent {
+        fn request<'a>(&self, _: &'a str, _: &'a Value) -> BoxFuture<'a, Result<Value, Trouble>> {
+            Box::pin(std::future::pending())
+        }
+    }
+
+    /// The alarms for an approval that the gate gives up. Nothing is awaited, so nothing is contacted.
+    fn alarms(is_owed: bool) -> u64 {
+        let (hash, key) = (Hash::ZERO, SecretKey::from_seed([1; 32]).public_key());
+        let nodes = json!([{ "id": 0, "key": key, "address": "127.0.0.1:0" }]);
+        let file = json!({ "version": 1, "network": hash, "fleet_genesis": hash, "nodes": nodes });
+        let client = Client::new(&serde_json::from_value(file).unwrap(), <_>::default()).unwrap();
+        let (gate, options) = (GateSocket("".into()), Options { raise_after: HOPELESS });
+        let relay = Relay::new(client, gate, Ethereum::of(Silent), options, Silent);
+        let (vault, address) = ("vault".parse().unwrap(), Address([0; 20]));
+        let lane = Lane::new(relay.clone(), Account { vault, genesis: hash, address }, 1);
+        let mut decider = Decider::new(lane.into());
+        let tracked = Tracked {
+            reference: None,
+            ripe_since: None,
+            why: None,
+            waits: false,
+            open: None,
+            is_owed,
+            is_sealed: false,
+            is_lost: false,
+            opener: None,
+            queued: Instant::now(),
+            next_look: None,
+        };
+        decider.tracked.insert(Id::ZERO, tracked);
+        let fate = Fate::Unknown { why: "it has lapsed".into() };
+        decider.take(Id::ZERO, Outcome::Approved, Verdict::Sealed(fate.into()), None);
+        relay.counts.alarms.load(Relaxed)
+    }
+
+    /// A backend's question seals the reference, and the gate then no longer lists its promise.
+    #[tokio::test]
+    #[should_panic(expected = "open bug Y373: ")]
+    async fn an_approval_that_is_given_up_raises_an_alarm_though_a_backend_has_asked_first() {
+        assert_eq!(alarms(true), 1);
+        assert_eq!(alarms(false), 1, "open bug Y373: there is no alarm");
+    }
+}

@@ -16,7 +16,7 @@ use std::time::Duration;
 /// Small packs in deep trees, and a cache that holds little more than one decision needs.
 const SIZES: Sizes = Sizes { pack_bytes: 4000, fan_out: 3, cache_bytes: 1 << 20 };
 
-/// Every node is configured with them. Nothing is put there without an order.
+/// Every node is configured with them, unless its machine lacks them. Nothing is put there without an order.
 #[derive(Clone)]
 pub struct Stores {
     /// They are called `a` and `b`.

@@ -17,4 +17,4 @@
 
 **Fix.** None was tried. The tester proposed that the client core's `checked.rs` first fetch the certificate by itself, as it does for an approval with no proof. A balancer can damage that answer too, so the payer must then wait, and not move on. The changelog and the threat model now state the case.
 
-**Test.** None.
+**Test.** `a_payer_that_allows_gaps_pays_an_approval_whose_proof_was_damaged_on_one_page` in [`payer.rs`](../../../crates/sim/tests/clearance/payer.rs) is expected to fail. It gives the client core a page whose proof could not be decoded, and runs neither Python nor TypeScript.

@@ -12,6 +12,6 @@
 
 **Fix.** Both offer a revival only if every awaited node is in the roster. We first meant to advise a revival for some and a write-off for the rest. But after a power cut an order waits for every dead node that it does not name, so each of the two would wait for the other.
 
-**Tests.** `the_status_advises_no_revival_of_a_removed_node` in `users/short_of_nodes.rs`, and `a_removed_node_cannot_be_revived` in the `cluster` crate.
+**Tests.** `the_status_advises_no_revival_of_a_removed_node` in `users/short_of_nodes.rs`, and `a_removed_node_cannot_be_revived` in the `cluster` crate. The first checks no advice if the shard has already left the node, so a unit test in the command line's `fleet/health.rs` checks its words.
 
 **Cost.** If a removed node and a listed one are both dead after a power cut, both must be written off.

@@ -16,4 +16,4 @@
 
 **Fix.** None was tried.
 
-**Test.** None.
+**Test.** `an_approval_that_is_given_up_raises_an_alarm_though_a_backend_has_asked_first` in [`deciding.rs`](../../../crates/relay/src/deciding.rs) is expected to fail. It hands the relay the gate's verdict, and runs no gate.

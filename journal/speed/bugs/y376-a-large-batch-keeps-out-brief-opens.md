@@ -16,4 +16,4 @@
 
 **Fix.** None. After [the mend of Y386](y386-a-dead-shard-passes-for-an-overload.md), one more run still had 88 of 105 brief opens refused. Y241's rule stays, since a refusal is better than the expiry of accepted decisions.
 
-**Test.** None.
+**Test.** `a_starved_node_takes_brief_opens_once_a_large_batch_has_ended` in [`windows.rs`](../../../crates/flow/tests/windows.rs) is expected to fail. It drives the node's admission with a model of the client.

@@ -13,5 +13,5 @@ The template still has no `shelf_file`. The machine that prepares others does no
 
 **Cost.** The other nodes lead more until that one is configured. If every replica of a shard lacks the shelf, its leader stays, and old certificates are `busy` under a status that says why.
 
-**Test.** `a_node_that_lacks_the_shelf_leaves_the_lead_to_one_that_has_it` in [`shelf.rs`](../../../crates/quorate/tests/users/shelf.rs) runs real processes. It waits for an old payload from the shelf, and exports.
+**Test.** `a_node_that_lacks_the_shelf_leaves_the_lead_to_one_that_has_it` in [`shelf.rs`](../../../crates/quorate/tests/users/shelf.rs) runs real processes. It waits for an old payload from the shelf, and exports. `a_node_that_lacks_the_shelf_leads_only_once_it_has_it` in the simulator's [`stalls.rs`](../../../crates/sim/tests/scripts/shelf/stalls.rs) checks who leads.
 A script that takes the file from the leader got 12 of 12 old certificates, and none before the fix.

@@ -17,4 +17,4 @@
 
 **Fix.** None was tried. The page could go on without that entry, but the signer must still be told of it once a store is back.
 
-**Test.** None.
+**Test.** `a_signer_is_told_of_a_new_decision_while_an_older_one_waits_for_the_stores` in [`stalls.rs`](../../../crates/sim/tests/scripts/shelf/stalls.rs) is expected to fail. It reads a new stream's backlog from a simulated shard.

@@ -12,4 +12,4 @@
 
 **Fix.** None was tried. The manual now states the case.
 
-**Test.** None.
+**Test.** `a_decision_that_can_still_pass_does_not_read_interrupted_once_its_pack_is_lost` in [`stalls.rs`](../../../crates/sim/tests/scripts/shelf/stalls.rs) is expected to fail. It shows the wrong answer. The command line's failure has no test.

@@ -472,3 +472,31 @@ fn a_distant_payer_pays_an_approval_whose_key_has_retired() {
     };
     assert_eq!((0..8).find_map(|_| step()), Some(vec![id]));
 }
+
+/// A host drops a proof that it cannot decode, and names its decision as too new. The nodes have the certificate.
+#[test]
+#[should_panic(expected = "open bug Y370: ")]
+fn a_payer_that_allows_gaps_pays_an_approval_whose_proof_was_damaged_on_one_page() {
+    fn at_once<T>(call: impl Future<Output = Result<T, Error>>) -> T {
+        let polled = std::pin::pin!(call).poll(&mut Context::from_waker(Waker::noop()));
+        let Poll::Ready(result) = polled else { panic!("a calm network answers at once") };
+        result.unwrap()
+    }
+    let is_paid = |is_damaged: bool| {
+        let network = Network::new(0, true);
+        let id = network.story.borrow_mut().decide(1, 2).open.body.id();
+        let mut program = Program::start(&network, None);
+        let Program { reader, committees, query, payer } = &mut program;
+        let options = FeedOptions::new(query.selection.clone());
+        let limits = PayerOptions { approvals_per_page: 1, allow_gaps: true };
+        *payer = Payer::new(&options, BTreeMap::new(), Arc::clone(committees), limits);
+        let mut page = at_once(reader.outcomes(query.clone())).0;
+        let ending = page.endings.iter_mut().find(|it| it.id == id).unwrap();
+        let unreadable = Vec::from_iter(ending.proof.take_if(|_| is_damaged).map(|_| id));
+        query.after = Some(page.bookmark);
+        payer.handle_page(at_once(CheckedPage::of(reader, committees, page, &unreadable)));
+        (0..8).any(|nth| at_once(program.step(1000 * nth)).is_some_and(|it| it.contains(&id)))
+    };
+    assert!(is_paid(false));
+    assert!(is_paid(true), "open bug Y370: it has passed the approval for good");
+}

@@ -282,3 +282,52 @@ fn trouble(health: &Health, shard: &ShardHealth) -> String {
     parts.extend(shard.moving.then(|| "moving".into()));
     parts.join("; ")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_crypto::{Hash, SecretKey};
+    use quorate_protocol::fleet::Node;
+    use quorate_protocol::reply::{NetworkView, ShardView};
+
+    /// The roster has node 0 alone, and node 1 was removed.
+    fn status_while_a_shard_waits_for(awaited: u32) -> String {
+        let (peer_address, client_address, zone) = Default::default();
+        let key = SecretKey::from_seed([0; 32]).public_key();
+        let network = NetworkView {
+            network: Hash::ZERO,
+            limits: Default::default(),
+            retention_ms: None,
+            replicas: 1,
+            roster_version: 1,
+            next_node: 2,
+            nodes: vec![Node { id: 0, key, peer_address, client_address, zone }],
+            written_off: Vec::new(),
+            shards: vec![ShardView { lineage: 0, log: 0, lost: false, replicas: vec![0, 1] }],
+        };
+        let mut health = Health::of(&FleetView {
+            network,
+            reports: Vec::new(),
+            down: vec![0],
+            drained: Vec::new(),
+            on_hold: false,
+            unvouched: Vec::new(),
+            excused: Vec::new(),
+            regions: None,
+            order_epoch: None,
+            older_rosters: Vec::new(),
+        });
+        health.awaited_witnesses.clear();
+        (health.takes_orders, health.shards[0].waiting_for) = (true, vec![awaited]);
+        describe(&health)
+    }
+
+    #[test]
+    fn a_revival_is_advised_for_a_node_of_the_roster_and_only_a_write_off_for_a_removed_one() {
+        for (node, is_in_roster) in [(0, true), (1, false)] {
+            let status = status_while_a_shard_waits_for(node);
+            assert!(status.contains(&format!("`quorate fleet write-off {node}`")), "{status}");
+            assert_eq!(status.contains("cluster revive"), is_in_roster, "{status}");
+        }
+    }
+}

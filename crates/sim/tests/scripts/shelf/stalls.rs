@@ -1,10 +1,12 @@
 //! Shelving goes on beside any minority, and the status says when it does not.
 
 use super::{SHELVED_MS, WINDOW_MS};
-use crate::script::Script;
+use crate::items::Item;
+use crate::script::{Script, signer};
 use quorate_protocol::fleet::{Order, ShelfTerms};
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Choice, NodeId, Request};
+use quorate_protocol::stream::{BacklogQuery, Notice, Owed, Subscription};
+use quorate_protocol::{Choice, NodeId, Refusal, Reply, Request};
 use quorate_sim::{Backup, Lane, Scenario, Stores};
 use quorate_store::{Disk, Options, Store};
 use std::sync::Arc;
@@ -70,6 +72,28 @@ fn shelving_goes_on_beside_one_full_follower() {
     work(&mut script, leader, 60);
     let lag_s = script.world.metrics(leader).unwrap().shelf_lag_s;
     assert!(lag_s < 10, "a pack has been due for {lag_s} s");
+}
+
+/// The placement prefers that node, so it would otherwise be handed the shard again.
+#[test]
+fn a_node_that_lacks_the_shelf_leads_only_once_it_has_it() {
+    let (mut script, [preferred, other, _]) = three_nodes(None);
+    let leads = |it: &mut Script, node| it.world.metrics(node).unwrap().leading > 0;
+    script.world.machine(preferred).lacks_shelf = true;
+    script.restart_in_turn();
+    script.await_that("it leads while there is no shelf", |it| leads(it, preferred));
+    script.order(other, Stores::order(0, WINDOW_MS)).unwrap();
+    script.await_that("it hands over", |it| !leads(it, preferred));
+    let old = script.approved(other);
+    for _ in 0..1200 {
+        script.world.sleep(100);
+        assert!(!leads(&mut script, preferred), "it has the shard back");
+    }
+    assert_eq!(script.certify(other, &old), Ok(Outcome::Approved));
+
+    script.world.machine(preferred).lacks_shelf = false;
+    script.restart(&[preferred]);
+    script.await_that("it leads again", |it| leads(it, preferred));
 }
 
 #[test]
@@ -274,4 +298,59 @@ fn disks_are_freed_after_both_stores_have_lost_everything() {
     script.world.sleep(2 * SHELVED_MS);
     let used = script.used_bytes(leader);
     assert!(used < 2 * MIB, "open bug Z31: the leader keeps {used} bytes");
+}
+
+/// With a decision that is still open, and whose request tight disks have left to the shelf. No cache has it.
+fn shelved_while_open() -> (Script, NodeId, Item) {
+    let (mut script, all @ [leader, ..]) = three_nodes(None);
+    all.into_iter().for_each(|node| script.world.machine(node).disk.set_capacity(6 * MIB));
+    script.order(leader, Stores::order(0, WINDOW_MS)).unwrap();
+    let open = script.open(leader, 1_000_000);
+    work(&mut script, leader, 30);
+    script.world.sleep(2 * SHELVED_MS);
+    assert_eq!(script.certify(leader, &open), Ok(Outcome::Open));
+    script.restart_in_turn();
+    (script, leader, open)
+}
+
+/// Reads all that a new stream of the member's key is owed, as a node does.
+fn is_invited_to(script: &mut Script, node: NodeId, item: &Item) -> bool {
+    let (keys, mut owed) = (vec![signer(&script.epoch).public_key()], Owed::ALL);
+    (0..20).any(|_| {
+        script.world.sleep(1000);
+        let (keys, committees) = (keys.clone(), vec![(script.name, owed)]);
+        let backlogs = vec![BacklogQuery { keys, committees, bytes: u32::MAX }];
+        let asked = Request::Notices(Subscription { backlogs, ..<_>::default() }.into());
+        let Ok(Reply::Notices(page)) = script.world.call(node, asked) else { return false };
+        let Some(stretch) = page.backlogs.iter().flatten().next() else { return false };
+        owed = stretch.rest;
+        stretch.notices.iter().any(|it| matches!(&it.1, Notice::Decision(it) if it.id == item.id))
+    })
+}
+
+#[test]
+#[should_panic(expected = "open bug Y372: ")]
+fn a_signer_is_told_of_a_new_decision_while_an_older_one_waits_for_the_stores() {
+    let is_told = |are_down| {
+        let (mut script, node, _) = shelved_while_open();
+        script.set_stores_down([are_down; 2]);
+        let new = script.open(node, 100_000);
+        is_invited_to(&mut script, node, &new)
+    };
+    assert!(is_told(false));
+    assert!(is_told(true), "open bug Y372: the older one fails the whole page");
+}
+
+#[test]
+#[should_panic(expected = "open bug Y374: ")]
+fn a_decision_that_can_still_pass_does_not_read_interrupted_once_its_pack_is_lost() {
+    let (mut script, node, open) = shelved_while_open();
+    script.world.stores.both.iter().for_each(|it| it.lose_packs());
+    let is_interrupted = (0..10).any(|_| {
+        script.world.sleep(1000);
+        script.certify_once(&open) == Err(Refusal::Interrupted.into())
+    });
+    _ = script.insist(node, open.vote(Choice::Approve));
+    let has_passed = script.outcome(node, &open) == Ok(Outcome::Approved);
+    assert!(!(is_interrupted && has_passed), "open bug Y374: it read interrupted, and then passed");
 }
