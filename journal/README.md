@@ -91,6 +91,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y172: cuts of under a second count for a lock](rules/bugs/y172-cuts-under-a-second-count-for-a-lock.md): Mended at level 9, and still in 0.10.0. A veto could lose while the links flapped quickly, which broke promise L.
 - [Y286 and Y287: one stuttering node stops every ending time lock](rules/bugs/y286-one-stuttering-node-stops-every-lock.md): Mended. The soundings brought it, so no release has it. It broke promise L and the rule that a minority's fault costs only time.
 - [Y320: after a short retention was raised, a fresh request read `past_retention`](rules/bugs/y320-a-raised-retention-forgot-what-never-ran.md)
+- [Y392: a lock runs on while all its replicas are frozen](rules/bugs/y392-frozen-replicas-let-a-lock-beat-vetoes.md): Open. The mend of Y287 excuses a leader's pauses, and so also the cuts that fall inside them.
 - [Z55: a deferred vote is misdated, and an old winner reads `interrupted`](rules/bugs/z55-a-misdated-vote-and-a-forgotten-winner.md): Fixed. An audit dated a decision too early if a deferred vote approved it. After a shard's loss, only the last 64 winners were found.
 - [Z72: across regions, neighbours' rotations stopped a time lock](rules/bugs/z72-neighbours-rotations-stop-a-time-lock.md)
 
@@ -161,6 +162,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y323: a node was ready while a replica still said that it had lost its log](consensus/bugs/y323-ready-while-it-still-admitted-a-loss.md)
 - [Y360 to Y362: the census raised two false alarms, and missed a copy](consensus/bugs/y360-faults-of-the-census.md)
 - [Y363: beside an empty disk, a status still let a copy win](consensus/bugs/y363-a-status-beside-an-empty-disk.md)
+- [Y390 and Y391: one disk of a copy that changed its roster wins](consensus/bugs/y390-a-copy-that-changed-its-roster.md): Open. The census does not protect the original from a copy that has shrunk or grown.
 - [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second was most likely a stall, which the test now allows for.
 
 ## The fleet
@@ -1033,7 +1035,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
 - [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
 - [Six cures of level 8, tried on real processes](testing/six-cures-on-real-processes.md): A model that wrote none of them tried the cures of M13, M104, T14, V10 and D2, and old executors beside rejections with reasons. It found no wrong answer and no loss. D2's own case, machines that resume with their memory, was not reached.
-- [Testing level 9, and then its mends](testing/testing-level-9-and-its-mends.md): Three testers took the whole system, and five more then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
+- [Testing level 9, and then its mends](testing/testing-level-9-and-its-mends.md): Three testers took the whole system, and six more then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
 - [Tests and documents that gave way](testing/tests-that-gave-way.md): Which weakened tests and promises of 0.8.0 are restored, and what a second reader said of the tests that changed since.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
 - [The floor, stamps and signed reads on real processes](testing/the-floor-stamps-and-signed-reads-on-real-processes.md): A model that wrote none of these tried to break them from the manual, with the command line, release 0.9.0 and a relay of its own. It found no loss and no wrong payment, and two smaller faults.

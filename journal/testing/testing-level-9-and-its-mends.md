@@ -1,6 +1,6 @@
 # Testing level 9, and then its mends
 
-> Three testers took the whole system, and five more then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
+> Three testers took the whole system, and six more then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
 
 All testers were models that had not written the code. They ran unchanged programs as separate processes, on a shared and busy machine. A find had to repeat, and to pass with its trigger left out. Their scripts are not kept, so each bug's file has its recipe. The first three began at `72d05515`.
 
@@ -157,6 +157,10 @@ These held:
 - With no quota, 18 of 18 rejections passed a full node, against 1 of 4 before the fix. The cases of Y162 and Z57 passed.
 - Seven mixes of wrong clocks refused no fresh open. The bench raised no false alarm in five runs under quotas and two overloads.
 
+## The last mends
+
+A sixth tester had twenty minutes at `da2b2de6` for the mends of the census, the soundings, readiness and certificates. It found that [a copy which has changed its roster still wins](../consensus/bugs/y390-a-copy-that-changed-its-roster.md), and that [frozen replicas let a lock beat a veto](../rules/bugs/y392-frozen-replicas-let-a-lock-beat-vetoes.md).
+
 ## The readings of changed tests
 
 | What changed | The second reader's verdict |
@@ -167,7 +171,7 @@ These held:
 | The tests of M86, Y214, Y105, V32 and M63, and Z7's four | As strict |
 | The test of a refused read behind idle polls | Stricter |
 | The tests of Z40, Y122 and a disk that is full to the last byte | Z40's has disks of 6 MiB in place of endless ones. Y122's no longer checks who leads. The last removes the spare files itself, so it no longer shows that the node gives them back |
-| The veto's test of M119 | It allows a place of up to 26 where it allowed 19, though it is tighter from the veto's arrival |
+| The veto's test of M119 | It allows a place of up to 26 where it allowed 19, though it is tighter from the veto's arrival. A later reading of the code made those figures 16 and 9 |
 | The bench's checker | It excuses a quota's refusal of any request, even in a run with no quota |
 | The gate's seeded thief | Stricter about stops, and it follows the changed rules of Y302 and Y383. As before, it does not check that one record never turns an answer into `unknown`, or `unknown` into `never` |
 | The lines that the promises, the threat model, the audit's check of revocations and the simulator's tests of repairs, locks and runs had lost between 0.10.0 and `72d05515` | As strict or stricter |
