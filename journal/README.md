@@ -320,6 +320,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y299: a first sweep had not ended ten seconds after the last fault](fleet/bugs/y299-a-sweep-by-everyone-took-over-ten-seconds.md)
 - [Y321: a node of 0.9.0 that had never met its fleet could not be upgraded](fleet/bugs/y321-a-node-of-090-that-never-met-its-fleet.md)
 - [Y385: a true renewal by the same root was refused](fleet/bugs/y385-a-true-renewal-was-refused.md)
+- [Y393: `cluster revive` can hang beside accepted disks](fleet/bugs/y393-a-revival-hangs-beside-accepted-disks.md): Open. The mend of Y363 brought it. `fleet revive` with the file that the command leaves is the way out.
 - [Z33: a restored fleet could start empty and healthy](fleet/bugs/z33-a-restored-directory-was-marked-new.md)
 - [Z34: a restore refused a true chain](fleet/bugs/z34-a-restore-refused-a-true-chain.md)
 - [Z35: an old copy passed for the disk, and undid a revocation](fleet/bugs/z35-an-old-copy-passed-for-the-disk.md)

@@ -12,6 +12,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 
 | Id | What you see | Under | Has a test that is expected to fail |
 |---|---|---|---|
+| Y390, Y391 | Approvals read `interrupted` after a power cut with one disk of a copy that had removed or added nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |
 | Y205 | A committee is at a copy's epoch, and its approvals read `interrupted`, after a power cut with one disk of that copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | Y267 | A copy's disk wins a shard after someone has asked for the fleet's status. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | Z35 | A revocation is undone after snapshots were put back on most nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
@@ -28,15 +29,15 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | K26 | An approval of a timeline that you gave up still stands. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | K23 | A thief founds a lost committee again after a rollback to level 7. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | K30 | A thief is paid although a quorum once approved the revocation of that key. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
+| Y392 | A rotation executes although a veto was sent some seconds before its time lock ended. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
 | Y370 (K13) | A Python or TypeScript feed that allows gaps passes over an approval for good, and tells of a loss that there was not. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | Z50 | `verify` may call an edited export complete although an approval is missing. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | Y250 | `verify --at` does not say that an epoch may have been dated early. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
 | Z6 | A payment reads `paid` or `failed` by a block that the chain has undone. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | Y373 | The relay logs no `ALARM` for an approval that is never paid. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
-| Y390, Y391 | Approvals read `interrupted` after a power cut with one disk of a copy that had removed or added nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |
-| Y392 | A rotation executes although a veto was sent some seconds before its time lock ended. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
 | Y374 | The command line cannot approve, reject or withdraw an open decision, and its certificate may read `interrupted` although it can still pass. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | K108 | A node is both written off and revived, and its new machine stops. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Y393 | After a power cut, `cluster revive` prints nothing and does not end. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | E42 | The fleet does not serve again after nodes were lost during a growth. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | M63 | A shard with full disks takes no decisions, and does not free itself. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | M86 | A shard stops after a power cut, and two nodes report the same damaged log entry. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |

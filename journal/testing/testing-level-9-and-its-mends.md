@@ -159,7 +159,10 @@ These held:
 
 ## The last mends
 
-A sixth tester had twenty minutes at `da2b2de6` for the mends of the census, the soundings, readiness and certificates. It found that [a copy which has changed its roster still wins](../consensus/bugs/y390-a-copy-that-changed-its-roster.md), and that [frozen replicas let a lock beat a veto](../rules/bugs/y392-frozen-replicas-let-a-lock-beat-vetoes.md).
+A sixth tester had twenty minutes at `da2b2de6` for the mends of the census, the soundings, readiness and certificates. It found that [a copy which has changed its roster still wins](../consensus/bugs/y390-a-copy-that-changed-its-roster.md), and that [frozen replicas let a lock beat a veto](../rules/bugs/y392-frozen-replicas-let-a-lock-beat-vetoes.md). A [revival can also hang](../fleet/bugs/y393-a-revival-hangs-beside-accepted-disks.md). With no `ca.pem`, a reload now takes a self-signed certificate that bears the root's name, if the running one names no key.
+
+The first cases of Y286 and Y360 to Y363 held, and every valid renewal was taken. There was no false fork in 36 power cuts with accepted disks, write-offs, revivals and shrinks. Over 70 wipes in a row were each ready within 9 s, as they are without Y323's fix.
+It did not try a copy that had revived a node or rotated its fleet committee, or soundings on over nine nodes.
 
 ## The readings of changed tests
 

@@ -10,7 +10,7 @@ The [known issues](../../docs/known-issues.md) have the symptoms, a [table](know
 |---|---|
 | Losses and wrong answers, with a fix left to try | Y390, Y391, Y392, Y370, K12, K33 at the gate, Y374, Y373, Z53's old payer, and what is left of Y267, Y205, Y111, Z6, Z35 and Y250 |
 | The same, past the bounds or with an argument that no cure exists | K2, Z4, Z38, Z50, K108, K4, K22 to K26, K30 |
-| Stalls that this level's fixes brought | Y372, Y387, Y376, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y241, Y161, Y162, Y218 and Y240 |
+| Stalls that this level's fixes brought | Y393, Y372, Y387, Y376, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y241, Y161, Y162, Y218 and Y240 |
 | Other stalls | Y330, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
 | A thief or a tenant delays the others | Z7, M119, M60, M103, M107, M110, H14, V10, W3, P45, J23, T12, E39 |
 | Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's return (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
@@ -44,8 +44,8 @@ These have a next step that is already known:
 
 ### With no test that is expected to fail
 
-- Wrong answers and losses: Y390 to Y392, the rest of Y250.
-- Stalls and refusals: the command line's part of Y374, Y324, Y371, Z2, Z76, Y234, and the rests of Y385, E22, J27, Y321, Y161, Y162, Y241, Y218, Y240, Z60, U3, M77 and Z19.
+- Wrong answers and losses: Y390 to Y392, and the rest of Y250.
+- Stalls and refusals: Y393, the command line's part of Y374, Y324, Y371, Z2, Z76, Y234, and the rests of Y385, E22, J27, Y321, Y161, Y162, Y241, Y218, Y240, Z60, U3, M77 and Z19.
 - The rows of speed: Z80 to Z84, K78, K80, K81, V12's waits, V18, Y183 and lossy links. So is the console's part of Z61.
 
 ### Only weighed on paper
@@ -72,7 +72,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 
 ## Fixes that no second tester has tried
 
-- The mends of what the second testers found: Y380 to Y383, Y386, and the age of a payer's answer about reports. At most their authors have rerun the testers' cases. Y380's test covers only its rule. A last tester had twenty minutes for Y286, Y287, Y323, Y360 to Y363 and Y385, and found Y390 to Y392.
+- The mends of what the second testers found: Y380 to Y383, Y386, and the age of a payer's answer about reports. At most their authors have rerun the testers' cases. Y380's test covers only its rule. A last tester had twenty minutes for Y286, Y287, Y323, Y360 to Y363 and Y385, and found Y390 to Y393.
 - K17, K43's new wait, K100, K111, K117, Y257's vouchers, and the last mends of Y111 and Y112, which need a resume with memory.
 - Y260, Y261, Y231, Y290, K92, Y234, Y299, Y322, Y206, Y331, and Z60's balancer. No tester's report names Y105, V32, M126, E22, J27, Y173, Y174, K89, K99, Y305, Y306 or the reviews' new warnings as run either.
 - Y280 to Y282, and the collector's window itself, which need over 1,150 nodes.

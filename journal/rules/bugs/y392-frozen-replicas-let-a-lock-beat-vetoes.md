@@ -4,7 +4,7 @@
 
 **Found by** a model tester on unchanged processes at `da2b2de6`. [The mend's author](y286-one-stuttering-node-stops-every-lock.md) had named it as a lead, and had not been able to show it.
 
-**How it showed.** All three replicas of a shard were both paused and cut off for 0.8 s at a time, with 0.05 s between, as frozen virtual machines would be. Vetoes that were sent up to 5.4 s before a lock's end lost, in 2 of the first 4 trials. The build before the mend lost none in 4.
+**How it showed.** All three replicas of a shard were both paused and cut off for 0.8 s at a time, with 0.05 s between, as frozen virtual machines would be. The fleet had nine nodes, and 24 locks of 8 s ended a quarter of a second apart. Vetoes that were sent through other nodes 1.6 to 5.4 s before a lock's end lost, in 8 of 29 trials. The build before the mend lost none by over a second in 20. Nor did the cuts alone, in 7.
 
 **Cause,** by reading. The clock in `service_clock.rs` does not take a silence for the fleet's if the leader's own pause explains it. But the cut makes TCP back off, so the veto waits for seconds.
 
