@@ -5,7 +5,7 @@ import json
 import pytest
 from proxy import script
 
-from quorate import Refused, Unrecognized, UnrecognizedWarning, to_json
+from quorate import Invalid, Refused, Unrecognized, UnrecognizedWarning, to_json
 
 COOLING_OFF = {"rotation_delay_ms": 1000, "veto_threshold": 2, "cooling_off_ms": 5}
 
@@ -82,21 +82,14 @@ def test_an_inbox_passes_over_what_it_cannot_show_in_full(proxy, client, committ
     assert [decision.payload for decision in batch] == [b"plain"]
 
 
-@pytest.mark.parametrize(("outcome", "gap"), [("withdrawn", None), ("approved", "loss")])
-def test_a_feed_names_the_outcomes_that_it_cannot_verify(
-    proxy, committee, alice, carol, outcome, gap
-):
+def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice):
     with proxy.client.feed(pinned="any", committee=committee.name, from_now=True) as feed:
         start = next(feed)
     decisions = [
         committee.open(payload, alice, no_reference=True) for payload in (b"a", b"b", b"c")
     ]
     for decision in decisions:
-        if decision is decisions[1] and outcome == "approved":
-            decision.approve(alice)
-            decision.approve(carol)
-        else:
-            decision.withdraw(alice)
+        decision.withdraw(alice)
 
     def newer(path, page):
         for ending in page.get("endings", ()):
@@ -116,10 +109,43 @@ def test_a_feed_names_the_outcomes_that_it_cannot_verify(
         while not pages[-1].caught_up:
             pages.append(next(feed))
     assert [id for page in pages for id in page.unrecognized] == [decisions[0].id, decisions[1].id]
-    assert all(
-        page.gap == (gap if decisions[1].id in page.unrecognized else None) for page in pages
-    )
+    assert all(page.gap is None for page in pages)
     assert [each.payload for page in pages for each in page.certificates] == [b"c"]
+
+
+@pytest.mark.parametrize("damage", [{}, {"pay_also": "mallory"}])
+def test_a_feed_never_passes_an_approval_that_it_cannot_read(
+    proxy, committee, alice, carol, damage
+):
+    with proxy.client.feed(pinned="any", committee=committee.name, from_now=True) as feed:
+        start = next(feed)
+    decision = committee.open(b"pay", alice, no_reference=True)
+    decision.approve(alice)
+    decision.approve(carol)
+    after, spoils_certificates = {start.shard: start.bookmark}, True
+
+    def spoil(path, answer):
+        proofs = [ending["proof"] for ending in answer.get("endings", ())]
+        if "/certificate" in path and spoils_certificates:
+            proofs.append(answer)
+        for proof in proofs:
+            proof["open"]["body"] = damage and proof["open"]["body"] | damage
+        return answer
+
+    def read():
+        with proxy.client.feed(
+            pinned="any", committee=committee.name, after=after, allow_gaps=True
+        ) as feed:
+            for page in feed:
+                assert page.gap is None and not page.unrecognized
+                if page.certificates:
+                    return [each.payload for each in page.certificates]
+
+    proxy.alter = spoil
+    with pytest.raises(Invalid, match="newer release" if damage else "malformed"):
+        read()
+    spoils_certificates = False
+    assert read() == [b"pay"]
 
 
 def test_a_new_refusal_is_a_refusal(proxy, proxied, alice):

@@ -55,7 +55,7 @@ export interface FeedPage {
   caughtUp: boolean;
   /** Approvals that must not be acted on. One that is `frozen` comes again after the thaw. */
   held: Held[];
-  /** Decisions that only a newer release can verify. If one is approved, the `gap` is `loss`. */
+  /** Decisions that only a newer release can verify. None is approved: the feed throws before that. */
   unrecognized: wire.Id[];
   /** Decisions that are passed over, since `pinned` lacks their committees. */
   unpinned: wire.Id[];

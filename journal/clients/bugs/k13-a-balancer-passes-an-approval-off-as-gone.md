@@ -1,6 +1,6 @@
 # K13: a balancer passes an approval off as gone
 
-> A missing proof or a refusal was believed, and told as a gap. A reader now asks for a node's signature that the approval is gone. Open: a damaged proof still passes for a gap.
+> A missing proof or a refusal was believed, and told as a gap. A reader now asks for a node's signature that the approval is gone.
 
 **Found by** a model that attacked the fix of [Z53](z53-a-hidden-approval-and-an-old-payer.md) on paper.
 
@@ -18,6 +18,6 @@
 
 **Cost.** Up to two more requests for each approval that is really gone, which across regions is two round trips. There are none otherwise. This is calculated.
 
-**What is left.** A relay can make a proof look like a newer release's to Python or TypeScript, which then name it as `unrecognized` beside a gap. A second tester showed that this loses the approval, as [Y370](y370-a-damaged-proof-passes-for-a-gap.md). It can also have a rejection or an expiry told as a gap.
+**What is left.** A relay could make a proof look like a newer release's to Python or TypeScript, which lost the approval until [Y370](y370-a-damaged-proof-passes-for-a-gap.md) was mended. It can still have a rejection or an expiry told as a gap.
 
 **Tests.** `a_balancer_cannot_pass_an_approval_off_as_gone` and `a_balancer_cannot_pass_an_approval_that_is_owed_off_as_gone` in [`attestations.rs`](../../../crates/quorate/tests/users/attestations.rs), on real processes. TypeScript's test of a lost committee had made up the refusal in a proxy. It now demands that this is no gap, and then owes a committee that the nodes really lack.

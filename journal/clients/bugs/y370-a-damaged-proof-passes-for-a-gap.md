@@ -1,6 +1,6 @@
-# Y370: a damaged proof passes for a gap (open)
+# Y370: a damaged proof passes for a gap
 
-> A balancer that damages an approval's proof, in place of stripping it, still makes a Python payer that allows gaps pass that approval for good.
+> A balancer that damaged an approval's proof, in place of stripping it, made a Python payer that allows gaps pass that approval for good. The payer now fetches the certificate by itself, and never passes an approval that it cannot read.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes, while it tested [the fix of K13](k13-a-balancer-passes-an-approval-off-as-gone.md). The fixer had listed the case, but the changelog and the threat model said that it could not happen.
 
@@ -15,6 +15,10 @@
 
 **Cause.** A page's signature does not cover the proofs. A proof that cannot be read is taken for one of a newer release, and that path does not ask `Reader::why_gone`.
 
-**Fix.** None was tried. The tester proposed that the client core's `checked.rs` first fetch the certificate by itself, as it does for an approval with no proof. A balancer can damage that answer too, so the payer must then wait, and not move on. The changelog and the threat model now state the case.
+**Fix.** An approval whose proof cannot be read now counts as one with no proof. So the client core fetches its certificate by itself. If that cannot be read either, the fetch of the page fails, and the reader's place stays. Only a node's signature that the approval is gone makes a gap.
 
-**Test.** `a_payer_that_allows_gaps_pays_an_approval_whose_proof_was_damaged_on_one_page` in [`payer.rs`](../../../crates/sim/tests/clearance/payer.rs) is expected to fail. It gives the client core a page whose proof could not be decoded, and runs neither Python nor TypeScript.
+**Cost.** One more request for each such approval. An approval that really needs a newer client now holds up that shard's feed until the client is upgraded, even with `allow_gaps`. It was a gap before. The reader cannot tell that from damage, so it waits.
+
+**What is left.** A balancer can still have a rejection, a withdrawal or an expiry named as `unrecognized`, or told as a gap. No payment depends on those.
+
+**Tests.** `a_payer_that_allows_gaps_pays_an_approval_whose_proof_was_damaged_on_one_page` in [`payer.rs`](../../../crates/sim/tests/clearance/payer.rs), which was expected to fail. `test_a_feed_never_passes_an_approval_that_it_cannot_read` in [`test_new_values.py`](../../../clients/python/tests/test_new_values.py) runs Python through a proxy against a real node. It replaces a case that demanded the gap. TypeScript has the same core, and was not run.

@@ -48,7 +48,7 @@ class FeedPage:
     unrecognized: tuple[str, ...] = ()
     """The ids of decisions whose certificates only a newer release can verify.
 
-    If one of them is approved, the `gap` is `loss`.
+    None of them is approved: the feed raises before such an approval, and does not pass it.
     """
     held: tuple[Held, ...] = ()
     """Approvals that must not be acted on. One that is `frozen` comes again after the thaw."""

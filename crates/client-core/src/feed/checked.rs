@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 pub struct Notes {
     /// Outcomes may be missing here. A `Restart` took none that was seen.
     pub gap: Option<GapCause>,
-    /// Decisions that only a newer release can verify. If one is approved, the gap is `Loss`.
+    /// Decisions that only a newer release can verify. None is approved: the feed fails before such a one.
     pub unrecognized: Vec<Id>,
     /// Decisions that are passed over, since their committees are not pinned.
     pub unpinned: Vec<Id>,
@@ -60,7 +60,8 @@ impl CheckedPage {
         &self.notes.unrecognized
     }
 
-    /// Verifies a page that was asked for with proofs and their times. Those of `unreadable` were too new to decode.
+    /// Verifies a page that was asked for with proofs and their times. Those of `unreadable` were too new to decode,
+    /// or were damaged on the way, since no page's signature covers them.
     pub async fn of(
         reader: &Reader<impl Service>,
         committees: &Committees,
@@ -83,7 +84,8 @@ impl CheckedPage {
                 notes.unpinned.push(id);
                 continue;
             };
-            if is_withheld || tally.outcome == Outcome::Unrecognized || unreadable.contains(&id) {
+            let is_too_new = tally.outcome == Outcome::Unrecognized || unreadable.contains(&id);
+            if is_withheld || is_too_new && !is_approval {
                 match is_withheld {
                     true => notes.withheld.push((name, id)),
                     false => notes.unrecognized.push(id),

@@ -473,9 +473,8 @@ fn a_distant_payer_pays_an_approval_whose_key_has_retired() {
     assert_eq!((0..8).find_map(|_| step()), Some(vec![id]));
 }
 
-/// A host drops a proof that it cannot decode, and names its decision as too new. The nodes have the certificate.
+/// Y370. A host drops a proof that it cannot decode, and names its decision as too new. The nodes have the certificate.
 #[test]
-#[should_panic(expected = "open bug Y370: ")]
 fn a_payer_that_allows_gaps_pays_an_approval_whose_proof_was_damaged_on_one_page() {
     fn at_once<T>(call: impl Future<Output = Result<T, Error>>) -> T {
         let polled = std::pin::pin!(call).poll(&mut Context::from_waker(Waker::noop()));
@@ -498,5 +497,5 @@ fn a_payer_that_allows_gaps_pays_an_approval_whose_proof_was_damaged_on_one_page
         (0..8).any(|nth| at_once(program.step(1000 * nth)).is_some_and(|it| it.contains(&id)))
     };
     assert!(is_paid(false));
-    assert!(is_paid(true), "open bug Y370: it has passed the approval for good");
+    assert!(is_paid(true), "it has passed the approval for good");
 }
