@@ -319,7 +319,8 @@ impl Decider {
                         }
                     }
                     Fate::Unknown { why } if is_news => {
-                        if outcome == Outcome::Approved && is_owed {
+                        // It may no longer be owed, since a backend's question seals it too.
+                        if outcome == Outcome::Approved {
                             let text =
                                 format!("the approved decision {id} is given up, since {why}");
                             relay.alarm(vault, &text);
@@ -444,11 +445,10 @@ mod tests {
         relay.counts.alarms.load(Relaxed)
     }
 
-    /// A backend's question seals the reference, and the gate then no longer lists its promise.
+    /// Y373. A backend's question seals the reference, and the gate then no longer lists its promise.
     #[tokio::test]
-    #[should_panic(expected = "open bug Y373: ")]
     async fn an_approval_that_is_given_up_raises_an_alarm_though_a_backend_has_asked_first() {
         assert_eq!(alarms(true), 1);
-        assert_eq!(alarms(false), 1, "open bug Y373: there is no alarm");
+        assert_eq!(alarms(false), 1, "there is no alarm");
     }
 }
