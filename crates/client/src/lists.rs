@@ -7,7 +7,9 @@ use quorate_api::LeftOut;
 use quorate_client_core::watch::all_items;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::{Chain, ProofError};
-use quorate_protocol::reply::{Committees, DecisionView, FleetView, Items, ProposalView};
+use quorate_protocol::reply::{
+    Committees, DecisionView, FleetView, Items, NodeReport, ProposalView,
+};
 use quorate_protocol::{
     Epoch, Failure, Id, MAX_PAGE, Name, Proposals, Reply, Request, Response, ShardId, Topic,
 };
@@ -132,7 +134,10 @@ impl Client {
         let is_blank = view.reports.iter().any(|it| it.node == served_by && it.blank);
         let heard = view.reports.iter().filter(|it| it.node != served_by);
         let has_others = heard.clone().any(|it| !it.blank);
-        let heard = heard.filter(|it| !it.blank || !has_others).map(|it| it.node);
+        // One whose empty disk was accepted is not blank, but it has applied nothing.
+        let worth = |it: &NodeReport| (!it.blank, it.replicas.iter().any(|it| it.applied > 0));
+        let best = heard.clone().map(worth).max();
+        let heard = heard.filter(|it| Some(worth(it)) == best).map(|it| it.node);
         let other = heard.choose(&mut rand::rng()).unwrap_or(missed);
         let client = self.via(other).with_deadline(SECOND_OPINION.min(self.deadline));
         if let Ok(Reply::Fleet(second)) = client.call(Request::Fleet).await.answer {

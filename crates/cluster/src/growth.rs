@@ -9,7 +9,7 @@ use crate::local::{LocalCluster, ask};
 use crate::process::Process;
 use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
-use quorate_crypto::SecretKey;
+use quorate_crypto::{Hash, SecretKey};
 use quorate_node::config::{Config, contacts_text, read_contacts, read_toml};
 use quorate_protocol::fleet::{Node, Order, RosterHistory, SignedOrder};
 use quorate_protocol::reply::{FleetView, NetworkView};
@@ -272,13 +272,11 @@ impl LocalCluster {
     pub fn order(&self, order: Order) -> Result<u64> {
         let keys = self.fleet_keys()?;
         let restore = ClusterFile::load(self.dir.join(CLUSTER_FILE))?.id_in_orders();
+        // The fleet committee's shard may wait for this very order.
+        let known = order.is_detached().then(|| self.epoch_for_an_order()).transpose()?;
         let deadline = SystemTime::UNIX_EPOCH.elapsed()? + PATIENCE;
         Ok(ask(&self.dir, PATIENCE, async |client| {
-            let epoch_hash = match order.is_detached() {
-                true => client.fleet().await?.order_epoch.map(|epoch| epoch.hash()),
-                false => None,
-            };
-            let epoch_hash = match epoch_hash {
+            let epoch_hash = match known {
                 Some(hash) => hash,
                 None => client.committee(Name::fleet()).await?.epoch.hash(),
             };
@@ -289,6 +287,11 @@ impl LocalCluster {
             signed.approvals = keys.iter().map(|key| Endorsement::new(key, &message)).collect();
             client.order(signed).await
         })??)
+    }
+
+    fn epoch_for_an_order(&self) -> Result<Hash> {
+        let epoch = crate::revival::await_order_epoch(&self.dir)?.order_epoch;
+        Ok(epoch.context("an order needs most nodes to be up")?.hash())
     }
 
     /// Returns once the change is complete, and every node that runs here and stays is ready.

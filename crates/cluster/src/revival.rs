@@ -15,6 +15,7 @@ use quorate_node::config::{Config, read_toml};
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Node;
 use quorate_protocol::majority::is_majority;
+use quorate_protocol::reply::FleetView;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -26,6 +27,21 @@ const TIME_TO_REPORT: Duration = Duration::from_secs(10);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
+/// The first status that gives the epoch for an order, or else the last.
+///
+/// After a power cut the living may have only just started, and a node on an empty disk may give none.
+pub(crate) fn await_order_epoch(dir: &Path) -> Result<FleetView> {
+    let began = Instant::now();
+    loop {
+        let fleet = ask(dir, PATIENCE, async |client| client.fleet().await)?;
+        let fleet = fleet.context("cannot read the roster")?;
+        if fleet.order_epoch.is_some() || began.elapsed() > TIME_TO_MEET {
+            return Ok(fleet);
+        }
+        std::thread::sleep(ASK_EVERY);
+    }
+}
+
 /// The nodes that are to be revived, and the fleet as it is without them.
 struct Vacancies {
     dead: Vec<Node>,
@@ -35,16 +51,7 @@ struct Vacancies {
 impl Vacancies {
     /// It needs most nodes, and no shard.
     fn find(dir: &Path, ids: &[NodeId]) -> Result<Self> {
-        let began = Instant::now();
-        // After a power cut the living may have only just started. No order can be made until they meet.
-        let fleet = loop {
-            let fleet = ask(dir, PATIENCE, async |client| client.fleet().await)?;
-            let fleet = fleet.context("cannot read the roster")?;
-            if fleet.order_epoch.is_some() || began.elapsed() > TIME_TO_MEET {
-                break fleet;
-            }
-            std::thread::sleep(ASK_EVERY);
-        };
+        let fleet = await_order_epoch(dir)?;
         let (network, mut dead) = (&fleet.network, Vec::new());
         for id in BTreeSet::from_iter(ids) {
             let node = network.nodes.iter().find(|node| node.id == *id);

@@ -1,13 +1,13 @@
-# Y393: `cluster revive` can hang beside accepted disks
+# Y393: `cluster revive` hung beside accepted disks
 
-> Open. The mend of Y363 brought it. `fleet revive` with the file that the command leaves is the way out.
+**Found by** a model tester on unchanged processes. [The mend of Y363](../../consensus/bugs/y363-a-status-beside-an-empty-disk.md) brought it, and no release had it.
 
-**Found by** a model tester on unchanged processes at `da2b2de6`.
+**How it showed.** Five nodes lose their power. Node 1 is dead, and nodes 2 and 4 are accepted as empty. With the four started, `cluster revive` for node 1 printed nothing and gave no order for 25 s, in 4 tries of 24. A second try was refused, since the new node was still running.
 
-**How it showed.** Five nodes lose their power. Node 1 is dead, and nodes 2 and 4 are accepted as empty. With the four started, `cluster revive` for node 1 printed nothing and gave no order for 25 s, in 4 tries of 24. The build before passed 20 of 20 in about 5 s each. A second try was refused, since the new node was still running. `fleet revive reviving.json` made the fleet serve.
+**Cause.** An accepted node gives no epoch for an order, and the client could not tell it from a node with data when it picked a second one. `LocalCluster::order` then read the fleet committee, whose shard waits for this very order.
 
-**Cause,** by reading. An accepted node now gives no epoch for an order, and the client cannot tell it from a node with data when it picks a second one. `LocalCluster::order` then reads the fleet committee, whose shard waits for this very order.
+**Fix.** That fallback is gone for the orders that must pass while shards are down. The command asks for the status until it gives the epoch, and fails after a minute. The client also prefers a second node whose replicas have applied something, so `fleet write-off` and `fleet revive` no longer fail by chance there.
 
-**Cure.** None has been tried. The client could ask further nodes until one gives the epoch.
+**Cost.** None. No further node is asked.
 
-**Test.** It has none.
+**Test.** `an_order_gets_its_epoch_although_the_first_status_has_none` runs real processes. The tester's script now passes.

@@ -4,6 +4,7 @@ mod lost_founders;
 
 use crate::harness::{BINARY, Network, fleet_file, run, until};
 use quorate_cluster::LocalCluster;
+use quorate_protocol::fleet::Order;
 use std::fs;
 use std::process::{Command, Stdio};
 
@@ -51,6 +52,29 @@ fn one_command_ends_a_power_cut_that_killed_most_of_a_shard_and_the_old_machine_
     assert_eq!(network.cluster.pid(0), pid);
     assert!(!network.log(0).contains("starting anew"), "{}", network.log(0));
     network.check(&committees);
+}
+
+/// Y393. The fleet committee cannot be read, since its shard waits for this very order.
+#[test]
+fn an_order_gets_its_epoch_although_the_first_status_has_none() {
+    let network = Network::up(5, 5);
+    let committees = network.found_committees();
+    network.quorate("fleet status --healthy --wait 90s");
+    network.kill(0..5);
+    fs::remove_dir_all(network.data_dir(2)).unwrap();
+    fs::create_dir(network.data_dir(2)).unwrap();
+    network.quorate("node --config nodes/2/node.toml --accept-empty");
+    [2, 4].into_iter().for_each(|id| network.cluster.start(id).unwrap());
+    std::thread::scope(|scope| {
+        let order = scope.spawn(|| network.cluster.order(Order::WriteOff { nodes: vec![1] }));
+        for _ in 0..2 {
+            let fleet = network.with_client(async |client| client.fleet().await.unwrap());
+            assert!(fleet.order_epoch.is_none());
+        }
+        [0, 3].into_iter().for_each(|id| network.cluster.start(id).unwrap());
+        order.join().unwrap().unwrap();
+    });
+    network.check_epochs(&committees);
 }
 
 /// The machines of a founding, with TLS and tokens, and orders that are signed in a file.
