@@ -26,7 +26,7 @@ All but the last were weighed by reading.
 4. While a majority of every roster in use objects, the holder passes nothing on, and the status says `FORKED`.
 
 Each such node has had the records synced, so most of the fleet's disks are not what they were. No faults within the bounds do that. A blank node is not counted, since it may yet go back to its own disk.
-The first version had [three faults](bugs/y360-faults-of-the-census.md).
+The first version had [three faults](bugs/y360-faults-of-the-census.md), and the second missed [a copy that had changed its roster](bugs/y390-a-copy-that-changed-its-roster.md).
 
 ## Cost
 

@@ -231,7 +231,11 @@ impl Health {
             })
             .collect();
         let down = Vec::from_iter(down.iter().copied().filter(|node| !nodes.gone.contains(node)));
-        let forks = Fork::all_in(all_reports, &down);
+        let mut forks = Fork::all_in(all_reports, &down);
+        let unreached = BTreeSet::from_iter(all_reports.iter().flat_map(|it| &it.unreached));
+        for fork in &mut forks {
+            fork.later.extend(unreached.range::<&NodeId, _>(&network.next_node..).copied());
+        }
         for shard in shards.iter_mut().filter(|it| it.state != ShardState::Serving) {
             if forks.iter().any(|fork| fork.shards.contains(&shard.shard)) {
                 (shard.state, shard.waiting_for) = (ShardState::Forked, Vec::new());

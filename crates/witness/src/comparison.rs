@@ -16,6 +16,9 @@
 //! A copy's ledgers may all just extend the original's. But every sure majority has every witnessed record. So a sure
 //! node that lacks one *denies* it, and the witness stops once a majority has denied the same one. After a power cut
 //! nobody is sure, and only a [census](crate::census) can show as much.
+//!
+//! A node that lacks what a census has counted *objects*. The comparison is *contested* while the objectors would be
+//! most of the fleet if the silent nodes joined them. It then makes no exception for a status or for the roster.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -24,7 +27,7 @@ use std::sync::Arc;
 use quorate_planted::planted;
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::majority::{is_half_or_more, is_majority};
-use quorate_protocol::{NodeId, ShardId};
+use quorate_protocol::{Name, NodeId, ShardId};
 use quorate_store::unless_damaged;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -99,6 +102,8 @@ impl Claims {
 pub enum Sparing {
     /// The fleet committee is giving them up.
     Order,
+    /// No order can be signed or judged until the fleet committee's last epoch has spread.
+    Epoch,
     /// A status must show what that would cost, and so where each shard is. It counts only for a witness that knows of
     /// a move which others lack.
     Status,
@@ -130,6 +135,10 @@ pub(crate) struct Comparison {
     /// The censuses that it puts to the fleet, and the nodes that had gone back behind theirs when they last answered.
     counted: Vec<Census>,
     objectors: BTreeSet<NodeId>,
+    /// Since when only the silent nodes could show that there is no fork.
+    disputed_at: Option<u64>,
+    /// The forks that have not been proved, here or at a holder, and when each note lapses.
+    disputes: BTreeMap<ShardId, (Fork, u64)>,
     /// What they have witnessed of each ledger, where that differs.
     seen: BTreeMap<ShardId, BTreeSet<Stamp>>,
     /// Those of them that lacked the newest roster.
@@ -171,6 +180,21 @@ impl Comparison {
     }
 }
 
+/// What the status says of a second timeline. A mere dispute is not passed on in gossip, so that it can end.
+pub(crate) fn fork(cx: &Context, shard: ShardId) -> Option<Fork> {
+    let ledger = cx.ledgers.get(shard);
+    let dispute = cx.comparison.disputes.get(&shard).filter(|it| cx.now < it.1);
+    ledger.fork().or(dispute.map(|it| it.0).filter(|_| !ledger.is_sure()))
+}
+
+/// Notes a dispute for a while. A holder's own knowledge outranks another's word.
+pub(crate) fn note_dispute(cx: &mut Context, shard: ShardId, what: Fork) {
+    let until = cx.now + RUN_MS * cx.peers.stretch + cx.peers.backoff(0);
+    if what != Fork::Rumoured || !matches!(fork(cx, shard), Some(Fork::Met(_))) {
+        cx.comparison.disputes.insert(shard, (what, until));
+    }
+}
+
 /// Whether this witness is sure of some shard, and so in a fleet that runs.
 pub(crate) fn is_running(ledgers: &Ledgers) -> bool {
     ledgers.unsure().len() < ledgers.shards().len()
@@ -207,7 +231,8 @@ pub(crate) fn piece(
     // Without the roster a node is silent in every status, and no operator could tell whom the fleet waits for.
     let needs_roster = shard == fleet_shard
         && cx.comparison.behind.contains(&to)
-        && is_most(cx, cx.fleet.newest().version(), &cx.comparison.agreed);
+        && is_most(cx, cx.fleet.newest().version(), &cx.comparison.agreed)
+        && (!is_contested(cx) || planted!("timelines-an-objector-gets-the-roster"));
     if needs_roster
         && is_in_doubt(cx, shard)
         && let Some(stamp) = least_with_the_roster(cx, shard)?
@@ -226,17 +251,21 @@ pub(crate) fn piece(
 /// The least that an agreeing node has witnessed of the fleet committee's ledger, of those that have all its rosters.
 /// The later records may be a copy's.
 fn least_with_the_roster(cx: &Context, fleet_shard: ShardId) -> Result<Option<Stamp>, Error> {
-    let orders = |view: View| view.landmarks().filter(|it| matches!(it, Record::Roster(_))).count();
     let own = cx.ledgers.get(fleet_shard).witnessed;
-    let all = orders(cx.ledgers.view_of_held(fleet_shard, own.head));
+    let all = roster_of(cx.ledgers.view_of_held(fleet_shard, own.head));
     let seen = cx.comparison.seen.get(&fleet_shard).into_iter().flatten();
     for theirs in seen.filter(|it| **it < own) {
         let view = unless_damaged(cx.ledgers.view(fleet_shard, theirs.head))?.flatten();
-        if view.is_some_and(|it| orders(it) == all) {
+        if view.is_some_and(|it| roster_of(it) == all) {
             return Ok((!planted!("timelines-the-roster-brings-later-records")).then_some(*theirs));
         }
     }
     Ok(None)
+}
+
+/// The version of the last roster in a prefix of the fleet committee's ledger.
+fn roster_of(view: View) -> u64 {
+    view.landmarks().filter(|it| matches!(it, Record::Roster(_))).count() as u64
 }
 
 /// Tells a holder that a poll here waits for its records.
@@ -333,7 +362,13 @@ pub(crate) fn advance(cx: &mut Context) -> Result<bool, Error> {
     };
     let is_agreed = run.waves.keys().any(has_most)
         || missing.is_empty() && is_most(cx, cx.fleet.newest().version(), &cx.comparison.agreed);
-    cx.comparison.is_cleared = !has_forked(cx, &run) && is_agreed;
+    let has_forked = has_forked(cx);
+    if has_forked {
+        rivals(cx, &run).into_iter().for_each(|(shard, it)| cx.ledgers.note_fork(shard, it));
+    }
+    let is_disputed = !has_forked && is_disputed(cx)?;
+    cx.comparison.disputed_at = is_disputed.then(|| cx.comparison.disputed_at.unwrap_or(cx.now));
+    cx.comparison.is_cleared = is_agreed && !has_forked && !is_disputed;
     if cx.comparison.is_cleared {
         for (node, want) in std::mem::take(&mut cx.comparison.askers) {
             let body = match want {
@@ -349,7 +384,14 @@ pub(crate) fn advance(cx: &mut Context) -> Result<bool, Error> {
     }
     if cx.now >= run.invites_at {
         run.invites_at = cx.now + cx.peers.backoff(0);
-        invite(cx, &run, missing);
+        // An objector may give up its timeline, and no wave would bring that news from one that lacks the roster.
+        let Comparison { objectors, behind, .. } = &cx.comparison;
+        let guests = missing.into_iter().chain(objectors & behind).collect();
+        invite(cx, &run, guests);
+        // The nodes of a fleet do not all start at once.
+        if cx.comparison.disputed_at.is_some_and(|at| cx.now >= at + RUN_MS * cx.peers.stretch) {
+            show_dispute(cx, &run);
+        }
     }
     cx.comparison.run = Some(run);
     Ok(false)
@@ -389,30 +431,70 @@ fn take_answers(cx: &mut Context, wave: WaveId) -> Result<(), Error> {
     Ok(())
 }
 
-/// Whether most of the fleet has lost what a census has counted, or has never had it. If so, it notes those forks.
+/// Whether most of the fleet has lost what a census has counted, or has never had it.
 ///
 /// That is most of every roster in use, since most of the nodes from before a growth may now be few.
-fn has_forked(cx: &mut Context, run: &Run) -> bool {
-    let Comparison { counted, objectors, .. } = &cx.comparison;
-    let Some(census) = counted.first() else { return false };
-    let objects = |version: u64| {
-        cx.fleet.roster(version).is_none_or(|roster| {
-            let nodes = roster.nodes().iter().filter(|it| objectors.contains(&it.id));
-            is_majority(nodes.count(), roster.nodes().len())
-        })
-    };
-    let is_most = rosters_in_use(cx).into_iter().all(objects)
-        || planted!("timelines-a-census-outlives-its-roster") && objects(0);
-    if !is_most {
-        return false;
+fn has_forked(cx: &Context) -> bool {
+    !cx.comparison.objectors.is_empty()
+        && (rosters_in_use(cx).into_iter().all(|it| most_object(cx, it))
+            || planted!("timelines-a-census-outlives-its-roster") && most_object(cx, 0))
+}
+
+fn is_contested(cx: &Context) -> bool {
+    let Comparison { objectors, agreed, .. } = &cx.comparison;
+    let may_object = |node: NodeId| objectors.contains(&node) || !agreed.contains(&node);
+    !objectors.is_empty() && rosters_in_use(cx).into_iter().all(|it| are_most(cx, it, may_object))
+}
+
+/// Whether the objectors are most of the fleet as one of the nodes knows it, and too few of the later nodes answer.
+///
+/// Either a copy has grown, or most of the old nodes have gone back and the new ones are down. Only those can tell,
+/// so not even an order spares them: with them, most of the disks would be lost.
+fn is_disputed(cx: &Context) -> Result<bool, Error> {
+    if !is_contested(cx) || planted!("timelines-a-copy-outgrows-its-census") {
+        return Ok(false);
     }
-    for (shard, finding) in run.waves.values().flat_map(|it| &cx.waves.tally(*it).findings) {
-        let counted = census.heads[*shard as usize].length;
-        if let Some(rival) = finding.witnessed.iter().find(|it| it.head.length < counted) {
-            cx.ledgers.note_fork(*shard, Fork::Met(rival.head));
+    let fleet_shard = Name::fleet().shard(cx.ledgers.shards().end);
+    let seen = cx.comparison.seen.get(&fleet_shard).into_iter().flatten();
+    for theirs in seen.filter(|it| it.head != Head::EMPTY) {
+        let view = unless_damaged(cx.ledgers.view(fleet_shard, theirs.head))?.flatten();
+        if view.is_some_and(|it| most_object(cx, roster_of(it))) {
+            return Ok(true);
         }
     }
-    true
+    Ok(false)
+}
+
+/// Has the status show both sides.
+fn show_dispute(cx: &mut Context, run: &Run) {
+    let rivals = rivals(cx, run);
+    let shards = Vec::from_iter(rivals.keys().copied());
+    rivals.into_iter().for_each(|(shard, it)| note_dispute(cx, shard, it));
+    for node in &cx.comparison.objectors {
+        cx.peers.send(*node, Body::Disputed { shards: shards.clone() });
+    }
+}
+
+/// For each shard, some node's ledger that ends before what the last census has counted.
+fn rivals(cx: &Context, run: &Run) -> BTreeMap<ShardId, Fork> {
+    let findings = run.waves.values().flat_map(|it| &cx.waves.tally(*it).findings);
+    let rivals = findings.filter_map(|(shard, finding)| {
+        let counted = cx.comparison.counted.first()?.heads[*shard as usize].length;
+        let rival = finding.witnessed.iter().find(|it| it.head.length < counted)?;
+        Some((*shard, Fork::Met(rival.head)))
+    });
+    rivals.collect()
+}
+
+fn most_object(cx: &Context, roster: u64) -> bool {
+    are_most(cx, roster, |node| cx.comparison.objectors.contains(&node))
+}
+
+/// Whether most nodes of a roster pass the test, written off or not. A roster that is unknown here has no say.
+fn are_most(cx: &Context, roster: u64, test: impl Fn(NodeId) -> bool) -> bool {
+    cx.fleet.roster(roster).is_none_or(|roster| {
+        is_majority(roster.nodes().iter().filter(|it| test(it.id)).count(), roster.nodes().len())
+    })
 }
 
 /// Returns a shard whose witnessed records most of its witnesses have denied.
@@ -437,10 +519,15 @@ fn take_denials(cx: &mut Context, ask: &Ask, roster: u64, wave: WaveId) -> Optio
 fn missing(cx: &Context) -> Vec<NodeId> {
     let mut spared = cx.fleet.written_off().clone();
     let mut heeds_a_status = None;
+    let needs_an_order = is_contested(cx) && !planted!("timelines-a-status-outweighs-an-objector");
     for (&(node, why), _) in cx.comparison.given_up.iter().filter(|it| cx.now < *it.1) {
-        if why == Sparing::Order || *heeds_a_status.get_or_insert_with(|| knows_of_a_move(cx)) {
-            spared.insert(node);
-        }
+        let is_spared = match why {
+            Sparing::Order => true,
+            _ if needs_an_order => false,
+            Sparing::Epoch => true,
+            Sparing::Status => *heeds_a_status.get_or_insert_with(|| knows_of_a_move(cx)),
+        };
+        spared.extend(is_spared.then_some(node));
     }
     for shard in cx.ledgers.shards() {
         spared.extend(cx.ledgers.get(shard).excused_throughout());

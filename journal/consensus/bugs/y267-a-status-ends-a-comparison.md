@@ -15,7 +15,9 @@ A status had needed that, to get the epoch for which the order is signed. While 
 
 **A failed cure.** At first a status spared nobody. Two tests of broken moves then failed: the status no longer showed the end of a move that one witness held, so it promised that a write-off would lose nothing, and the write-off lost the shard. So a status still releases a witness that knows of a move which another lacks.
 
-**Left.** If some node does remember a later epoch of the fleet committee, a status spares the silent nodes as before, since no order could be signed otherwise. So Y267 remains where the copy has rotated the fleet committee, or has a move that another node lacks. An empty node lacks every move, but [no longer counts](y363-a-status-beside-an-empty-disk.md). `nor_does_it_if_the_copy_has_moved_a_shard` is expected to fail.
+**A second fix.** A status still spared the silent nodes where the copy had rotated the fleet committee, or had a move that another node lacked. An empty node lacks every move, but [no longer counts](y363-a-status-beside-an-empty-disk.md). Now neither a status nor an order that cannot be judged spares anyone while the comparison is [contested](y390-a-copy-that-changed-its-roster.md#the-fix). The nodes that lagged were counted by the copy, so they object, and with the silent ones they are most of the fleet. The failed cure does not return, since a node that has only lagged behind a true move objects to nothing. `nor_does_it_if_the_copy_has_moved_a_shard` and `nor_if_it_has_rotated_the_fleet_committee` show it.
+
+**Left.** A copy that has done either, and has taken no census, as when it was resumed with its memory and stopped within a minute. Its disk is then that of a true node which alone has a move's end, and there the status must show that move. `nor_if_it_has_moved_a_shard_and_taken_no_census` is expected to fail.
 
 **Cost.** Such a status waits out its poll, which is one to three seconds by the fleet's size (calculated).
 

@@ -25,7 +25,7 @@ The fixer made these attacks on paper. No other model has.
 | A disk that has given up one shard counts as lost, so it would stop objecting on the others | It is not taken for a replaced disk. An empty one that then gives up only some shards may still object on the rest |
 | Results arrive out of order | A node is judged by older heads, which it has had too |
 | The roster changes while a census is taken | The census is dropped, since its positions are the old roster's |
-| The copy has grown, so the objectors are few in its roster | Its disk then waits for the new nodes, like any comparison |
+| The copy has grown, so the objectors are few in its roster | Its disk then waits for the new nodes, like any comparison. That was [not enough](y390-a-copy-that-changed-its-roster.md) |
 | Nodes stop one by one, over more than three censuses | The census that speaks for the fewest goes. That can miss a copy, and raises no alarm |
 | Two of five nodes are down from the copy's start | The copy wins. The same disks arise if two nodes lag and two go back, which `nodes_that_lagged_and_a_minority_that_has_gone_back_make_no_fork` plays |
 

@@ -16,6 +16,8 @@ pub struct Fork {
     pub silent: Vec<NodeId>,
     /// Nodes that report, and have yet to say which they hold.
     pub unplaced: Vec<NodeId>,
+    /// Nodes that some side calls in vain, and that joined after the newest roster known here.
+    pub later: Vec<NodeId>,
 }
 
 /// One side of a [`Fork`].
@@ -75,6 +77,7 @@ impl Fork {
                     timelines,
                     silent: silent.into(),
                     unplaced,
+                    later: Vec::new(),
                 });
             }
         }

@@ -27,6 +27,14 @@ pub fn describe(forks: &[Fork]) -> String {
             text,
             "  {shards}: FORKED into {count} timelines, and no node can tell which is live"
         );
+        let silent = [&fork.silent[..], &fork.later].concat();
+        if !silent.is_empty() {
+            let silent = numbered("node", &silent);
+            _ = writeln!(
+                text,
+                "    first start {silent} if you can, but never on an empty disk; that may end the fork"
+            );
+        }
         for (number, timeline) in (1..).zip(&fork.timelines) {
             _ = writeln!(text, "    timeline {number} is on {}", numbered("node", &timeline.nodes));
             for epoch in timeline.epochs.iter().take(MOST_EPOCHS) {

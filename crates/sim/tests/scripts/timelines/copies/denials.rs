@@ -205,16 +205,34 @@ fn a_copy_and_the_nodes_that_were_cut_off_undo_no_epoch() {
     }
 }
 
+/// What a copy does besides a rotation.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Deed {
+    Nothing,
+    Move,
+    /// It was resumed with its memory, and stops before its next census.
+    UncountedMove,
+    RotateTheFleetCommittee,
+}
+
 /// The nodes that know better are down. Says whether a status has a node that lags take the copy's records.
-fn a_status_releases(seed: u64, has_moved_the_shard: bool) -> bool {
+fn a_status_releases(seed: u64, deed: Deed) -> bool {
     let mut scenario = Scenario::calm(7, 5, 1);
+    let has_moved_the_shard = matches!(deed, Deed::Move | Deed::UncountedMove);
     if has_moved_the_shard {
         (scenario.has_one_zone, scenario.tuning.heal_after_ms) = (true, 3000);
     }
     let mut script = Script::seeded(scenario, seed);
     let (knowing, foreign, lagging) = script.sides();
-    let disks = script.drill(&[foreign], false, |it| {
+    let has_memory = deed == Deed::UncountedMove;
+    script.world.sleep(if has_memory { 10_000 } else { 0 });
+    let disks = script.drill(&[foreign], has_memory, |it| {
         it.rotate_apart(0, 2);
+        if deed == Deed::RotateTheFleetCommittee {
+            it.name = Name::fleet();
+            it.epoch = it.view(0).epoch;
+            it.rotate(0);
+        }
         if has_moved_the_shard {
             it.cut_power(&knowing[..1]);
             it.await_that("it was replaced", |it| !it.replicas(foreign).contains(&knowing[0]));
@@ -229,7 +247,9 @@ fn a_status_releases(seed: u64, has_moved_the_shard: bool) -> bool {
     let held = |it: &Script| it.world.core(lagging[0]).unwrap().witness().accepted(0).head();
     let before = held(&script);
     for asked in [foreign, lagging[0]] {
-        assert!(script.fleet(asked).order_epoch.is_some(), "seed {seed}");
+        // A node that lags knows that another remembers a later epoch.
+        let is_in_doubt = deed == Deed::RotateTheFleetCommittee && asked != foreign;
+        assert!(script.fleet(asked).order_epoch.is_some() || is_in_doubt, "seed {seed}");
         script.world.sleep(10_000);
     }
     held(&script) != before
@@ -238,13 +258,26 @@ fn a_status_releases(seed: u64, has_moved_the_shard: bool) -> bool {
 /// Y267.
 #[test]
 fn a_status_releases_nothing_of_a_copy_and_still_gives_the_epoch_for_an_order() {
-    (0..8).for_each(|seed| assert!(!a_status_releases(seed, false), "seed {seed}"));
+    (0..8).for_each(|seed| assert!(!a_status_releases(seed, Deed::Nothing), "seed {seed}"));
+}
+
+#[test]
+fn nor_does_it_if_the_copy_has_moved_a_shard() {
+    (0..8).for_each(|seed| assert!(!a_status_releases(seed, Deed::Move), "seed {seed}"));
+}
+
+#[test]
+fn nor_if_it_has_rotated_the_fleet_committee() {
+    for seed in 0..8 {
+        assert!(!a_status_releases(seed, Deed::RotateTheFleetCommittee), "seed {seed}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "open bug Y267: ")]
-fn nor_does_it_if_the_copy_has_moved_a_shard() {
-    assert!(!a_status_releases(0, true), "open bug Y267: the copy's records have spread");
+fn nor_if_it_has_moved_a_shard_and_taken_no_census() {
+    let has_spread = a_status_releases(0, Deed::UncountedMove);
+    assert!(!has_spread, "open bug Y267: the copy's records have spread");
 }
 
 /// Y268.
@@ -329,6 +362,121 @@ fn a_census_from_before_a_growth_makes_no_fork() {
         script.world.sleep(15_000);
         assert!(script.knows_no_fork(), "seed {seed}");
     }
+}
+
+/// Y391's twin. While most newcomers are down, these are the disks of a copy that has grown.
+#[test]
+fn a_fork_that_rests_on_silent_newcomers_ends_when_they_answer() {
+    for seed in 0..8 {
+        let mut script = Script::seeded(Scenario::calm(3, 3, 1), seed);
+        script.world.sleep(3000);
+        let disks = script.back_up(&[0, 1]);
+        script.rotate(0);
+        script.world.sleep(if seed % 2 == 0 { 10_000 } else { 70_000 });
+        script.change_size(3, 7);
+        script.world.sleep(10_000);
+        script.cut_power(&script.others(&[]));
+        script.restore(&disks);
+        script.start(if seed % 4 < 2 { &[2] } else { &[2, 3] });
+        script.world.sleep(30_000);
+        script.start(if seed % 4 < 2 { &[3, 4, 5] } else { &[4, 5] });
+        script.world.sleep(15_000);
+        assert!(script.knows_no_fork(), "seed {seed}");
+        script.order(2, Order::WriteOff { nodes: vec![6] }).unwrap();
+        assert_eq!(script.view(0).epoch, script.epoch, "seed {seed}");
+    }
+}
+
+impl Script {
+    /// Adds nodes to the founders, or removes the last of them.
+    fn change_size(&mut self, from: NodeId, to: NodeId) {
+        let new = Vec::from_iter((from..to).map(|_| self.world.add_machine((0..from).collect())));
+        let (put, remove) =
+            (new.into_iter().map(quorate_sim::node).collect(), (to..from).collect());
+        self.order(0, Order::ChangeRoster { from_version: 0, put, remove }).unwrap();
+    }
+
+    /// The original pays and loses its power. It starts with these disks of a copy that has changed its size.
+    fn mix_with_a_resized_copy(&mut self, foreign: &[NodeId], to: NodeId, runs_ms: u64) -> Item {
+        let from = self.world.ids().end;
+        let disks = self.drill(foreign, false, |it| {
+            it.world.sleep(10_000);
+            it.change_size(from, to);
+            it.rotate_apart(0, 2);
+            it.world.sleep(runs_ms);
+        });
+        self.cut_power(&Vec::from_iter(from..to));
+        let payment = self.approved(0);
+        self.cut_power(&self.others(&[]));
+        // The list that a machine keeps apart from its data is not in a snapshot.
+        let originals = Vec::from_iter((0..from).filter(|id| !foreign.contains(id)));
+        originals.iter().for_each(|id| _ = self.world.forget_admitted(*id));
+        self.restore(&disks);
+        self.start(&originals);
+        self.world.sleep(20_000);
+        payment
+    }
+}
+
+/// Y390 and Y391. The only shard is the fleet committee's.
+#[test]
+fn a_copy_that_has_shrunk_or_grown_shows_as_a_fork_and_no_write_off_lets_it_win() {
+    super::super::random::play_each("0..40", |seed| {
+        let rng = &mut SmallRng::seed_from_u64(!seed);
+        let (from, to) =
+            pick(rng, &[(5, 4), (5, 3), (7, 5), (3, 4), (3, 5), (3, 7), (5, 6), (5, 9)]);
+        let mut script =
+            Script::seeded(Scenario::calm(from, if from.min(to) < 5 { 3 } else { 5 }, 1), seed);
+        let kept = Vec::from_iter(0..from.min(to));
+        let foreign = &kept[1..=rng.random_range(1..=(kept.len() - 1) / 2)];
+        let payment = script.mix_with_a_resized_copy(foreign, to, pick(rng, &[0, 70_000]));
+        let core = |it: &Script, id| it.world.core(id).unwrap().branches();
+        assert!(kept.iter().all(|id| !core(&script, *id).is_empty()), "{from} to {to}: no fork");
+        for asked in [0, 1].into_iter().filter(|_| to > from) {
+            let epoch = script.fleet(asked).order_epoch;
+            assert!(epoch.is_none_or(|it| it.number() == 1));
+            let order = script.sign_order(Order::WriteOff { nodes: (from..to).collect() });
+            assert!(script.world.call(asked, order).is_err(), "{from} to {to}: written off");
+        }
+        script.world.sleep(10_000);
+
+        script.cut_power(foreign);
+        for id in foreign {
+            // This stands for `--roster-from`.
+            script.world.forget_admitted(*id);
+            script.give_up_shards(*id, &[0]);
+        }
+        script.world.sleep(20_000);
+        (0..from).for_each(|id| assert_eq!(script.view(id).epoch, script.epoch, "node {id}"));
+        assert_eq!(script.outcome(0, &payment), Ok(Outcome::Approved), "{from} to {to}");
+    });
+}
+
+/// The other nodes lack the copy's roster, so only a guest's answer tells that they no longer object.
+#[test]
+fn a_copy_that_has_changed_its_size_can_be_kept_too() {
+    for seed in 0..8 {
+        let (from, to) = [(5, 4), (3, 4)][seed as usize % 2];
+        let mut script = Script::seeded(Scenario::calm(from, 3, 1), seed);
+        script.mix_with_a_resized_copy(&[0], to, 70_000);
+        let originals = Vec::from_iter(1..from);
+        script.cut_power(&originals);
+        originals.iter().take(to as usize - 1).for_each(|id| script.give_up_shards(*id, &[0]));
+        if to > from {
+            script.world.sleep(15_000);
+            script.order(0, Order::WriteOff { nodes: vec![3] }).unwrap();
+        }
+        assert_eq!(script.view(0).epoch.number(), script.epoch.number() + 1, "seed {seed}");
+    }
+}
+
+/// Two disks of five are most of the copy's three nodes, and nobody waits for a node that was removed.
+#[test]
+#[should_panic(expected = "open bug Y390: ")]
+fn nor_does_a_copy_win_that_has_most_of_the_nodes_that_it_kept() {
+    let mut script = Script::new(Scenario::calm(5, 3, 1));
+    script.mix_with_a_resized_copy(&[1, 2], 3, 70_000);
+    assert!(!script.knows_no_fork(), "open bug Y390: the copy has won");
 }
 
 /// Y363. The copy neither moves a shard nor rotates the fleet committee, but the fleet did so before it was copied.
