@@ -63,7 +63,7 @@ By calculation:
 
 ## One node's fault
 
-As first built, all soundings went one way, and the clock took a fault of any node on it for the fleet's. [Y286 and Y287](bugs/y286-one-stuttering-node-stops-every-lock.md) added three more ways, and an excuse for the leader's own pauses.
+As first built, all soundings went one way, and the clock took a fault of any node on it for the fleet's. [Y286 and Y287](bugs/y286-one-stuttering-node-stops-every-lock.md) added three more ways, and an excuse for the leader's own pauses, which [Y392](bugs/y392-frozen-replicas-let-a-lock-beat-vetoes.md) replaced with a handover.
 
 ## What no clock can see
 

@@ -10,6 +10,8 @@
 //!
 //! A busy node cannot wait for that much evidence, since its backlog grows meanwhile. It is slow as soon as
 //! one sync hangs, or it is *starved*: it needs more CPU than it gets. Neither counts if its peers fare alike.
+//!
+//! A node is also slow if it *stutters*: its pauses hold up a time lock.
 
 use crate::ReadDelays;
 use std::collections::VecDeque;
@@ -85,6 +87,7 @@ pub struct Fitness {
     was_starved: bool,
     is_starved: bool,
     denied_ticks: u32,
+    stutters: bool,
     slow_until: u64,
     rest_ms: u64,
     worst_ms: Option<u64>,
@@ -139,6 +142,11 @@ impl Fitness {
     /// Notes that the oldest has ended.
     pub fn finish_search(&mut self) {
         self.searches.pop_front();
+    }
+
+    /// Notes that its pauses hold up a time lock.
+    pub fn note_stutter(&mut self) {
+        self.stutters = true;
     }
 
     /// Whether others should lead.
@@ -209,7 +217,8 @@ impl Fitness {
         let lags = excess_ms > 0 && (self.excess_ms >= TOLERATED_MS || self.is_slow(now));
         let is_slow = self.is_slow(now);
         let reads_slowly = self.reads.tick(now, is_slow) && (is_slow || !peers.is_any_slow);
-        if !(starves || hangs || lags || reads_slowly) {
+        let stutters = std::mem::take(&mut self.stutters);
+        if !(starves || hangs || lags || reads_slowly || stutters) {
             return;
         }
         if !is_slow {
@@ -219,6 +228,7 @@ impl Fitness {
                 starves,
                 hangs,
                 reads_slowly,
+                stutters,
                 "the disk, link or CPU is slow; others will lead"
             );
             let is_relapse = now < self.slow_until + LONGEST_REST_MS;

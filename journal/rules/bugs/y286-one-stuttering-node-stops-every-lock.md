@@ -12,7 +12,7 @@
 
 A sounding goes one of four *ways*, which end at the first, last, second and last but one position. A leader begins with the first. It takes the next after a silence of a second, or once it has missed half a second beyond a sixteenth of the time. It gives a new way 1.5 s before it judges it, and goes back to the first after two minutes.
 
-A leader that has not run for over 250 ms does not count that time as missed. For two seconds it also excuses as much silence again, since the gap among its questions comes back a round trip later.
+At first a leader that had not run for over 250 ms did not count that time as missed. For two seconds it also excused as much silence again, since the gap among its questions comes back a round trip later. That [hid cuts](y392-frozen-replicas-let-a-lock-beat-vetoes.md), so such a leader now hands over instead.
 
 | Option | Verdict |
 |---|---|

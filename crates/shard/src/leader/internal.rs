@@ -198,15 +198,16 @@ impl InternalCommands {
         self.lived.is_some() || self.age_clock.is_running()
     }
 
-    /// What its clocks wait to hear from the fleet.
-    pub fn awaited_reads(&self, cx: &Context<'_>) -> impl Iterator<Item = Effect> {
+    /// What its clocks need of the node.
+    pub fn effects(&self, cx: &Context<'_>) -> impl Iterator<Item = Effect> {
         let shard = fleet_shard(cx);
         let for_age = match self.lived {
             Some((_, since)) if cx.has_read_since(shard, since) => None,
             Some((_, since)) => Some(Effect::ReadFleet { shard, since }),
             None => self.age_clock.question(cx),
         };
-        self.lock_clock.question(cx).into_iter().chain(for_age)
+        let stutters = self.lock_clock.stutters(cx).then_some(Effect::Stutters);
+        [self.lock_clock.question(cx), for_age, stutters].into_iter().flatten()
     }
 
     /// When the monotonic clock alone next makes something due.

@@ -15,8 +15,8 @@
 //! been cut. That matters only as a lock ends. Its soundings are then *dense*, and the time for which they are missed
 //! is taken off twice. So a lost packet costs a moment, and links that are down for most of the time stop the lock.
 //!
-//! One node on the soundings' way can cause such silences too, and so can a pause of the leader, which then asks nothing.
-//! Neither keeps a veto out. So a leader that loses time takes another way, and excuses as much as it was paused.
+//! One node on the soundings' way can cause such silences too, which keeps no veto out. So a leader that loses time takes
+//! another way. Its own pauses cost time as well, since a cut could hide in each. A leader that *stutters* so makes way.
 //!
 //! A slice with a late barrier or a long silence has met an outage, and counts for nothing. That outage began at some time
 //! in the slice before, which is therefore taken back. So outages do not add up, however many there are.
@@ -43,14 +43,11 @@ const DENSE_MS: u64 = 125;
 const LONGEST_GATE_MS: u64 = 4000;
 /// A way is not judged at first, since its answers may take longer than those of the last.
 const NEW_WAY_MS: u64 = 1500;
-/// A way is given up once soundings were missed for this long, beyond one part in [`TOLERATED_SHARE`] of the time.
+/// A way or a leader is given up once it has missed soundings for this long, beyond one part in [`TOLERATED_SHARE`] of the time.
 const MOST_MISSED_MS: u64 = 500;
 const TOLERATED_SHARE: u64 = 16;
 /// After this long a leader goes back to the first way, where all shards share their waves.
 const DETOUR_MS: u64 = 120_000;
-/// For how long after a pause the answers to the soundings that it left out could have come.
-const ECHO_MS: u64 = 2000;
-const DOUBT_MS: u64 = 4000;
 /// A change of leader loses at most one part in this many.
 const STEPS_IN_A_TENURE: u64 = 16;
 
@@ -64,7 +61,8 @@ pub(super) struct ServiceClock {
     /// When the last advance was, if it gave a step.
     gave_step_at: Option<u64>,
     way: Way,
-    last_pause: Pause,
+    /// What the leader's own pauses have missed.
+    pauses: Misses,
 }
 
 /// The way by which the soundings go. It decides only how often the fleet is heard, and never what counts.
@@ -73,21 +71,20 @@ struct Way {
     detours: u32,
     taken_at: u64,
     judged_from: u64,
-    /// When the soundings that it has missed will have been made up for.
-    forgiven_at: u64,
+    misses: Misses,
 }
 
 impl Way {
     fn after(detours: u32, now: u64) -> Self {
-        Self { detours, taken_at: now, judged_from: now + NEW_WAY_MS, forgiven_at: now }
+        Self { detours, taken_at: now, judged_from: now + NEW_WAY_MS, misses: Misses::default() }
     }
 
     fn judge(&mut self, now: u64, missed_ms: u64, is_silent: bool) {
         if now < self.judged_from {
             return;
         }
-        self.forgiven_at = self.forgiven_at.max(now) + missed_ms * TOLERATED_SHARE;
-        if is_silent || self.forgiven_at > now + MOST_MISSED_MS * TOLERATED_SHARE {
+        self.misses.add(now, missed_ms);
+        if is_silent || self.misses.are_too_many(now) {
             *self = Self::after(self.detours.wrapping_add(1), now);
         } else if self.detours > 0 && now >= self.taken_at + DETOUR_MS {
             *self = Self::after(0, now);
@@ -95,33 +92,20 @@ impl Way {
     }
 }
 
-/// A time in which the leader did not run. It leaves a gap as long among the answers, a round trip later.
-#[derive(Default)]
-struct Pause {
-    ended_at: u64,
-    /// How much silence it can still explain.
-    left_ms: u64,
-    /// A silence that no pause explains shows that there are cuts, which pauses could hide. None is excused until then.
-    doubted_until: u64,
+/// Soundings that were missed.
+#[derive(Clone, Copy, Default)]
+struct Misses {
+    /// When they will have been made up for.
+    forgiven_at: u64,
 }
 
-impl Pause {
-    /// Takes the time for which soundings were overdue since the slice last listened, and returns what counts as missed.
-    fn missed_ms(&mut self, now: u64, slice: &Slice, overdue_ms: u64) -> u64 {
-        let unexplained_ms = if now > slice.listened_at + 2 * DENSE_MS {
-            (self.ended_at, self.left_ms) = (now, (now - slice.listened_at).min(LONGEST_WAIT_MS));
-            0
-        } else {
-            // A silence that the pause began ends as soon as the leader runs again.
-            let within_ms = if slice.heard.at < self.ended_at { DENSE_MS } else { ECHO_MS };
-            let left_ms = if now <= self.ended_at + within_ms { self.left_ms } else { 0 };
-            self.left_ms = left_ms.saturating_sub(overdue_ms);
-            overdue_ms.saturating_sub(left_ms)
-        };
-        if unexplained_ms > 0 {
-            self.doubted_until = now + DOUBT_MS;
-        }
-        if now < self.doubted_until { overdue_ms } else { unexplained_ms }
+impl Misses {
+    fn add(&mut self, now: u64, missed_ms: u64) {
+        self.forgiven_at = self.forgiven_at.max(now) + missed_ms * TOLERATED_SHARE;
+    }
+
+    fn are_too_many(self, now: u64) -> bool {
+        self.forgiven_at > now + MOST_MISSED_MS * TOLERATED_SHARE
     }
 }
 
@@ -208,7 +192,7 @@ impl Slice {
         gate: &Gate,
         probe: Probe,
         way: &mut Way,
-        pause: &mut Pause,
+        pauses: &mut Misses,
     ) {
         let (now, news) = (cx.clock(), Heard::now(cx, gate, probe));
         let is_gate_behind = self.heard.witnessed < self.ledger_length;
@@ -221,11 +205,15 @@ impl Slice {
             && !planted!("lock-counts-a-short-cut")
             && !planted!("lock-runs-while-cut-off")
         {
-            let overdue_ms = now.saturating_sub(self.listened_at.max(self.heard.at + 2 * DENSE_MS));
-            missed_ms = pause.missed_ms(now, self, overdue_ms);
+            missed_ms = now.saturating_sub(self.listened_at.max(self.heard.at + 2 * DENSE_MS));
         }
         self.missed_ms += missed_ms;
-        way.judge(now, missed_ms, now > self.heard.at + LONGEST_WAIT_MS);
+        if now > self.listened_at + 2 * DENSE_MS && probe.is_dense {
+            // One pause, however long, is no stutter.
+            pauses.add(now, missed_ms.min(MOST_MISSED_MS / 2));
+        } else {
+            way.judge(now, missed_ms, now > self.heard.at + LONGEST_WAIT_MS);
+        }
         self.listened_at = now;
         if news.witnessed != self.heard.witnessed {
             self.gate_moved_at = now;
@@ -293,7 +281,7 @@ impl ServiceClock {
     /// Notes what the fleet has done. This must come before each [advance](Self::advance), and goes on between them.
     pub fn listen(&mut self, cx: &Context<'_>, gate: &Gate) {
         if let Some(step) = &mut self.step {
-            step.slice.listen(cx, gate, step.probe, &mut self.way, &mut self.last_pause);
+            step.slice.listen(cx, gate, step.probe, &mut self.way, &mut self.pauses);
         }
     }
 
@@ -367,6 +355,11 @@ impl ServiceClock {
 
     pub fn is_running(&self) -> bool {
         self.step.is_some()
+    }
+
+    /// Whether the leader's own pauses hold the clock up.
+    pub fn stutters(&self, cx: &Context<'_>) -> bool {
+        self.pauses.are_too_many(cx.clock())
     }
 
     /// What it waits to hear from the fleet. Each barrier comes with such a question.

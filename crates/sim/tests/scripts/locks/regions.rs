@@ -312,7 +312,7 @@ fn a_long_lock_runs_though_the_fleets_reader_stutters_throughout() {
     assert!(late_ms < 20_000, "{late_ms} ms late");
 }
 
-/// Y287. A veto waits out such a pause, and no longer.
+/// Y287. The lock cannot tell such pauses from cuts, so the leader makes way.
 #[test]
 fn a_lock_runs_while_its_leader_stutters() {
     for scenario in [Scenario::calm(9, 3, 3), spread(12, 3)] {
@@ -355,6 +355,30 @@ fn a_lock_stands_still_through_short_cuts_though_its_leader_stutters() {
             is_vetoed_amid_cuts_and_pauses(paused_ms, beat_ms),
             "paused for {paused_ms} in {beat_ms} ms"
         );
+    }
+}
+
+/// Y392. Frozen machines are paused and cut off at once, so no pause may pass for time served.
+#[test]
+fn a_lock_stands_still_while_its_replicas_are_frozen_again_and_again() {
+    let beats = (500..=800).step_by(50).flat_map(|ms| [50, 100, 150].map(|gap| (ms, ms + gap)));
+    for (frozen_ms, beat_ms) in beats {
+        let Stuttered { mut script, replicas, leader, .. } =
+            Stuttered::new(&Scenario::calm(9, 3, 3), 8000);
+        let takeover = begin_takeover(&mut script, leader);
+        let outsiders = script.others(&replicas);
+        for _ in 0..20_000 / beat_ms {
+            let thawed_at = script.world.now() + frozen_ms;
+            for &replica in &replicas {
+                script.world.machine(replica).paused_until = thawed_at;
+            }
+            script.world.isolate(&outsiders);
+            script.world.sleep(frozen_ms);
+            script.world.cuts.clear();
+            script.world.sleep(beat_ms - frozen_ms);
+        }
+        let outcome = script.send(outsiders[0], takeover.vote(Choice::Veto));
+        assert_eq!(outcome, Ok(Outcome::Vetoed), "frozen for {frozen_ms} in {beat_ms} ms");
     }
 }
 
