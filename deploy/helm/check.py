@@ -135,6 +135,7 @@ def has_pack(store: Path) -> bool:
 
 def check(stack: ExitStack) -> None:
     rendered = render()
+    assert render("shelf=null") == rendered, "the values of an earlier chart no longer do"
     subnet = f"127.{random.randrange(100, 200)}.{random.randrange(250)}"
     pods: list[Pod] = []
     for each in (it for it in rendered if it["kind"] == "StatefulSet"):

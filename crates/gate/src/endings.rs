@@ -97,12 +97,7 @@ impl Gate {
 
     fn give_up(&mut self, case: &Case, reference: &Reference, why: String) -> Result<Verdict> {
         if !self.is_original() && !planted!("new-record-vouches-for-a-reference") {
-            let doubt = "a record that the gate has lost may have served an earlier decision";
-            return self.bar(
-                case,
-                reference,
-                format!("{doubt}. This one is not paid, since {why}"),
-            );
+            return self.bar(case, reference, unvouched(&why));
         }
         let voucher = self.vouch(case.vault, reference, case.id, None)?;
         self.seal(case.vault, reference, Fate::Never { why, voucher })
@@ -115,7 +110,24 @@ impl Gate {
         self.seal(case.vault, reference, Fate::Unknown { why })
     }
 
+    /// Release 0.10.0 sealed `never` also in a record that had replaced a lost one, which cannot know that.
+    pub(crate) fn as_far_as_known(&self, fate: Fate) -> Fate {
+        match fate {
+            Fate::Never { why, .. }
+                if !self.is_original() && !planted!("new-record-vouches-for-a-reference") =>
+            {
+                Fate::Unknown { why: unvouched(&why) }
+            }
+            known => known,
+        }
+    }
+
     fn is_original(&self) -> bool {
         !self.context.birth.replaces || planted!("gate-dates-a-lost-record")
     }
+}
+
+fn unvouched(why: &str) -> String {
+    let doubt = "a record that the gate has lost may have served an earlier decision";
+    format!("{doubt}. This one is not paid, since {why}")
 }

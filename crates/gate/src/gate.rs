@@ -89,7 +89,8 @@ impl Gate {
     }
 
     /// Signs a fate's vouchers again, if the vault has replaced the key that made them.
-    pub(crate) fn renewed(&self, vault: Name, mut fate: Fate) -> Result<Fate> {
+    pub(crate) fn renewed(&self, vault: Name, fate: Fate) -> Result<Fate> {
+        let mut fate = self.as_far_as_known(fate);
         let Some(key) = self.present_key(vault) else { return Ok(fate) };
         let vouchers = match &mut fate {
             Fate::Never { voucher, .. } => vec![voucher],

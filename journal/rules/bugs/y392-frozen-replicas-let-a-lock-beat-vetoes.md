@@ -18,6 +18,6 @@
 | Hand over, with the old test of a follower's freshness | Built first. A leader that ran for 50 ms in every 500 kept the lead for 12 s, since each review came just as it woke, when it had heard nobody for 250 ms |
 | **Hand over, and let a slow leader compare its followers with the one that it heard last** | Chosen. The same leader leaves within about two seconds |
 
-**Tests.** The simulator's `a_lock_stands_still_while_its_replicas_are_frozen_again_and_again` tries 21 beats. Without the fix it loses the veto at three of the ten that were tried first, though not at the tester's own. `a_lock_runs_while_its_leader_stutters` is unchanged.
+**Tests.** The simulator's `a_lock_stands_still_while_its_replicas_are_frozen_again_and_again` tries 21 beats. Without the fix it loses the veto at three of the ten that were tried first, though not at the tester's own. `a_lock_runs_while_its_leader_stutters` is unchanged. On real processes the tester's case lost no veto in 12 trials of 24 locks. Beside it, the build before lost one in four of its six trials.
 
 **Cost.** A leader that stutters costs a simulated lock of 10 s between 2 and 7 s, as the test reads it every 2 s, and its node hands over all its shards. A calm fleet sends nothing more, at any size or distance. If all of a shard's replicas stutter, its ending locks stand still until one stops.

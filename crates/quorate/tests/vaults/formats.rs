@@ -7,8 +7,7 @@ use serde_json::Value;
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v8-users/files.tar.xz");
 const QUORATE: &str = "QUORATE_HOME=home QUORATE_CLUSTER=net/cluster.toml quorate";
 
-#[test]
-fn the_gate_still_vouches_for_what_it_paid_and_for_what_was_stopped() {
+fn upgraded() -> Desk {
     let desk = Desk::new();
     desk.ok(&format!("tar xJf '{FIXTURE}' --no-same-owner"));
     desk.ok("echo \"directories.tokendir = $PWD/tokens\" > softhsm2.conf");
@@ -18,20 +17,30 @@ fn the_gate_still_vouches_for_what_it_paid_and_for_what_was_stopped() {
     desk.exits(1, &with_tools("quorate-gate run"), "delete `keys`");
     desk.ok(&with_tools("sed -i /^keys/d gate.toml && quorate-gate key > new.pub"));
     assert!(desk.ok(&with_tools("quorate-gate accounts")).starts_with("hot 0x"));
+    desk
+}
 
+/// Returns the relay's address, and the programs that run.
+fn serve(desk: &Desk) -> (String, impl Sized) {
+    let anvil = start(desk, "anvil", "anvil --port 0");
+    let rpc = await_line(desk, "anvil", "Listening on ");
+    let gate = start(desk, "gate", "quorate-gate run");
+    await_line(desk, "gate", "listens at ");
+    let options = format!("--gate gate.sock --rpc http://{rpc} --policies policies");
+    let relaying =
+        start(desk, "relay", &format!("env {QUORATE} relay {options} --listen 127.0.0.1:0"));
+    (await_line(desk, "relay", "metrics are at "), [relaying, gate, anvil])
+}
+
+#[test]
+fn the_gate_still_vouches_for_what_it_paid_and_for_what_was_stopped() {
+    let desk = upgraded();
     // The gate meets this stop only once it no longer has the key that the decision captured.
     let transfer = "--pay '1 ETH' --to Acme --rule large --reference late -k alice.key";
     desk.json(&format!("{QUORATE} decision open hot {transfer}"));
     desk.json(&format!("{QUORATE} decision stop hot --reference late -k bob.key"));
 
-    let _anvil = start(&desk, "anvil", "anvil --port 0");
-    let rpc = await_line(&desk, "anvil", "Listening on ");
-    let _gate = start(&desk, "gate", "quorate-gate run");
-    await_line(&desk, "gate", "listens at ");
-    let options = format!("--gate gate.sock --rpc http://{rpc} --policies policies");
-    let _relay =
-        start(&desk, "relay", &format!("env {QUORATE} relay {options} --listen 127.0.0.1:0"));
-    let relay = await_line(&desk, "relay", "metrics are at ");
+    let (relay, _programs) = serve(&desk);
 
     // This chain is new, and has neither the transaction nor the funds for it.
     let recorded: Value = desk.read("payment.json").parse().unwrap();
@@ -53,6 +62,21 @@ fn the_gate_still_vouches_for_what_it_paid_and_for_what_was_stopped() {
     until("the late stop", || {
         let (code, said) = desk.run(&format!("{QUORATE} payment hot late --relay {relay}"));
         (code == 8 && said.contains("bob stopped it")).then_some(()).ok_or(said)
+    });
+}
+
+/// Y440. The lost record may have paid that reference.
+#[test]
+fn a_record_that_had_replaced_a_lost_one_no_longer_vouches_its_never() {
+    let desk = upgraded();
+    let edit = "UPDATE facts SET json = replace(json, 'false', 'true') WHERE name = 'birth'";
+    desk.write("edit.sql", edit);
+    desk.ok(r#"python3 -c 'import sqlite3; sqlite3.connect("gate.db").executescript(open("edit.sql").read())'"#);
+    let (relay, _programs) = serve(&desk);
+    until("the doubt", || {
+        let (code, said) = desk.run(&format!("{QUORATE} payment hot stopped --relay {relay}"));
+        assert_ne!(code, 8, "{said}");
+        (code == 6 && said.contains("a record that the gate has lost")).then_some(()).ok_or(said)
     });
 }
 

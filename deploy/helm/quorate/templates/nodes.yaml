@@ -1,4 +1,6 @@
-{{- if and .Values.shelf.claims (not .Values.shelf.secret) }}
+{{- /* With --reuse-values, a release of an earlier chart has no such values. */}}
+{{- $shelf := .Values.shelf | default dict }}
+{{- if and $shelf.claims (not $shelf.secret) }}
 {{- fail "shelf.claims needs shelf.secret" }}
 {{- end }}
 {{- range $zone, $count := .Values.zones }}
@@ -54,9 +56,9 @@ spec:
           {{- include "quorate.container" $ | nindent 10 }}
           volumeMounts:
             - { name: volume, mountPath: /var/lib/quorate }
-          {{- if $.Values.shelf.secret }}
+          {{- if $shelf.secret }}
             - { name: shelf, mountPath: /etc/quorate/shelf, readOnly: true }
-            {{- range $store, $_ := $.Values.shelf.claims }}
+            {{- range $store, $_ := $shelf.claims }}
             - { name: store-{{ $store }}, mountPath: /mnt/shelf/{{ $store }} }
             {{- end }}
           env:
@@ -74,12 +76,12 @@ spec:
             httpGet: { path: /healthz, port: clients, scheme: HTTPS }
             timeoutSeconds: 10
             failureThreshold: 12
-      {{- if $.Values.shelf.secret }}
+      {{- if $shelf.secret }}
       volumes:
         - name: shelf
           # Its files belong to root, and the node reads them by its group.
-          secret: { secretName: {{ $.Values.shelf.secret | quote }}, defaultMode: 0440 }
-        {{- range $store, $claim := $.Values.shelf.claims }}
+          secret: { secretName: {{ $shelf.secret | quote }}, defaultMode: 0440 }
+        {{- range $store, $claim := $shelf.claims }}
         - name: store-{{ $store }}
           persistentVolumeClaim: { claimName: {{ $claim | quote }} }
         {{- end }}
