@@ -15,7 +15,7 @@ use quorate_protocol::listing::ListedPage;
 use quorate_protocol::reply::{GapCause, Items, Outcome};
 use quorate_protocol::stream::{Outcomes, PageContext};
 use quorate_protocol::{
-    Answer, Failure, Millis, Name, NodeId, Reply, Request, Response, Unknown, Verified,
+    Answer, Failure, Millis, Name, NodeId, Reply, Request, Response, Suspect, Unknown, Verified,
 };
 use quorate_shard::Ticket;
 use std::collections::BTreeMap;
@@ -74,6 +74,7 @@ pub(crate) struct SignedRead {
 enum Part {
     Committee(AttestedCommittee),
     Decision(AttestedDecision),
+    Reported(Vec<Suspect>),
     Page(Box<Items>),
     Outcomes(Box<Outcomes>),
     Certified(Outcome),
@@ -84,9 +85,14 @@ impl Part {
     /// The server's charge for a read covers a small committee's voters.
     fn voters_bytes(&self) -> u64 {
         const CHARGED_BYTES: usize = 1536;
-        let Self::Decision(it) = self else { return 0 };
-        let keys = it.approvals.capacity() + it.rejections.capacity();
-        (keys * size_of::<PublicKey>()).saturating_sub(CHARGED_BYTES) as u64
+        let bytes = match self {
+            Self::Decision(it) => {
+                (it.approvals.capacity() + it.rejections.capacity()) * size_of::<PublicKey>()
+            }
+            Self::Reported(keys) => keys.capacity() * size_of::<Suspect>(),
+            _ => 0,
+        };
+        bytes.saturating_sub(CHARGED_BYTES) as u64
     }
 }
 
@@ -95,6 +101,7 @@ impl From<Answer> for Part {
         match answer {
             Ok(Reply::Committee(view)) => Self::Committee((&view).into()),
             Ok(Reply::Decision(view)) => Self::Decision((&*view).into()),
+            Ok(Reply::Reports(all)) => Self::Reported(all.keys.iter().map(|it| it.key).collect()),
             Ok(Reply::Items(page)) => Self::Page(page),
             Ok(Reply::Outcomes(page)) => Self::Outcomes(page),
             Ok(
@@ -266,15 +273,19 @@ impl Host {
     }
 }
 
-/// Nothing unless one of the parts has the shard's clocks.
+/// Nothing unless the parts have the shard's clocks and the reports.
 fn attested_decisions(parts: &[Part]) -> Option<AttestedDecisions> {
     let dating = parts.iter().find_map(|it| match it {
         Part::Page(page) => page.dating.as_ref(),
+        _ => None,
+    })?;
+    let reported = parts.iter().find_map(|it| match it {
+        Part::Reported(keys) => Some(keys.clone()),
         _ => None,
     })?;
     let each = parts.iter().filter_map(|it| match it {
         Part::Decision(decision) => Some(decision.clone()),
         _ => None,
     });
-    Some(AttestedDecisions { now_ms: dating.now_ms, each: each.collect() })
+    Some(AttestedDecisions { now_ms: dating.now_ms, each: each.collect(), reported })
 }

@@ -142,6 +142,7 @@ impl Gate {
         if let Some(held) = vault.held_for_good(&approval) {
             return Err(refused(held.why));
         }
+        vault.check_reports(&case.certificate, case.sight)?;
         let terms = terms(vault, case, captured, allowed)?;
         let has_served = vault
             .promises
@@ -201,6 +202,7 @@ impl Gate {
         let (vault, clear) =
             (&self.vaults[&case.vault], case.sight.clear.clone().map_err(refused)?);
         self.check_deadline(case, clear)?;
+        vault.check_reports(&case.certificate, case.sight)?;
         let captured = vault.policy_of(&case.certificate.epoch)?;
         let (_, allowed) = judge(case, &captured).map_err(refused)?;
         let terms = terms(vault, case, captured, allowed)?;

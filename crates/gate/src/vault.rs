@@ -4,14 +4,14 @@ use crate::gate::Context;
 use crate::rules::Promise;
 use crate::{AssetKey, Record, Stop, refused, require};
 use anyhow::Result;
-use quorate_client_core::leavers::Leavers;
+use quorate_client_core::leavers::{self, Deed, Leavers};
 use quorate_client_core::{Attested, Held, PERMIT_MS, Permit, VerifiedCertificate};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_planted::planted;
 use quorate_policy::Policy;
 use quorate_protocol::attestation::{AttestedDecision, AttestedDecisions};
 use quorate_protocol::proof::{Certificate, Chain};
-use quorate_protocol::{Epoch, Generation, GenerationId, Id, Millis, Terms};
+use quorate_protocol::{Epoch, Generation, GenerationId, Id, Millis, Suspect, Terms};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -33,6 +33,7 @@ pub(crate) struct Sight<'a> {
     /// The shard's time.
     pub now_ms: Millis,
     decisions: &'a [AttestedDecision],
+    reported: &'a [Suspect],
     /// Or why the gate may neither vote nor sign on this read.
     pub clear: &'a Result<Clear, String>,
 }
@@ -79,13 +80,14 @@ impl<'a> Sight<'a> {
     ) -> Result<Self, &'static str> {
         let live = attested.of(key.vault).filter(|it| it.genesis == key.genesis);
         let live = live.ok_or("the node has not read the vault to which the asset key is bound")?;
-        let &AttestedDecisions { now_ms, ref each } = attested.decisions().ok_or(
+        let &AttestedDecisions { now_ms, ref each, ref reported } = attested.decisions().ok_or(
             "the node has attested no decision, so its shard is down or its release is older than 0.11.0",
         )?;
         Ok(Self {
             generation: (live.generation, live.generation_id),
             now_ms,
             decisions: each,
+            reported,
             clear,
         })
     }
@@ -227,6 +229,19 @@ impl Vault {
     pub fn held_for_good(&self, approval: &Certificate) -> Option<Held> {
         Held::of_keys(approval, self.head()?, &self.leavers)
             .filter(|_| !planted!("gate-ignores-revoked-keys"))
+    }
+
+    /// Refuses while a reported key has opened or approved a decision, and has since lost that power. No freeze or
+    /// hold follows from such a report, as it would from one that came before the key's removal.
+    pub fn check_reports(&self, certificate: &Certificate, sight: Sight) -> Result<(), Stop> {
+        let head = self.head().ok_or_else(|| refused("the gate has verified no epoch"))?;
+        for key in leavers::retired_among(Deed::all_in(certificate), head) {
+            require!(
+                !sight.reported.iter().any(|it| it.is(&key)) || planted!("gate-ignores-reports"),
+                "it rests on {key}, which has left and is reported as stolen; revoke or pardon that key"
+            );
+        }
+        Ok(())
     }
 
     /// Whether a key has been revoked, or has left in a freeze, since a decision opened.

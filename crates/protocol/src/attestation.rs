@@ -5,12 +5,15 @@
 //! together with what its ordinary reads of the committees gave, all of which began after the nonce had come.
 //! `journal/clients/signed-reads.md` says why one node's signature is enough.
 //!
-//! A certificate does not say when it was given, so a gate also has its decisions and the shard's time attested.
+//! A certificate does not say when it was given, so a gate also has its decisions, the reported keys and the shard's
+//! time attested.
 
 use crate::canonical::Canonical;
 use crate::proof::{Certificate, Receipt};
 use crate::reply::{CommitteeView, DecisionView, Outcome, Revocation};
-use crate::{Choice, Endorsement, EpochNumber, Generation, GenerationId, Id, Millis, Name, Nonce};
+use crate::{
+    Choice, Endorsement, EpochNumber, Generation, GenerationId, Id, Millis, Name, Nonce, Suspect,
+};
 use quorate_crypto::{Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -56,6 +59,8 @@ pub struct AttestedDecisions {
     pub now_ms: Millis,
     /// In the order of the request. A decision that the node could not read is left out.
     pub each: Vec<AttestedDecision>,
+    /// The keys that the committee's reports list. A rotation that has since settled one shows in the committee.
+    pub reported: Vec<Suspect>,
 }
 
 /// What one read of a decision gave.
@@ -142,14 +147,16 @@ fn message(
             .number(it.hold)
     };
     let plain = head.number(roster_version).list(all, each);
-    let Some(AttestedDecisions { now_ms, each }) = decisions else { return plain.finish() };
+    let Some(AttestedDecisions { now_ms, each, reported }) = decisions else {
+        return plain.finish();
+    };
     let decision = |to: Canonical, it: &AttestedDecision| {
         let head =
             to.raw(&it.id.0).raw(&it.epoch_hash.0).number(it.opened_ms).number(it.outcome as u8);
         let voters = [&it.approvals[..], &it.rejections, it.withdrawal.as_slice()];
         voters.into_iter().fold(head, |to, keys| to.list(keys, Canonical::key))
     };
-    plain.number(*now_ms).list(each, decision).finish()
+    plain.number(*now_ms).list(each, decision).list(reported, |to, it| it.write(to)).finish()
 }
 
 impl From<&DecisionView> for AttestedDecision {

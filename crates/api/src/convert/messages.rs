@@ -174,7 +174,7 @@ structs! {
     Opened { epoch_hash, tally, id }
     CommitteeView { epoch, generation, generation_id, revocation }
     Attestation { fleet, nonce, roster_version, committees, receipt, decisions }
-    AttestedDecisions { now_ms, each }
+    AttestedDecisions { now_ms, each, reported }
     AttestedDecision { id, epoch_hash, opened_ms, outcome, approvals, rejections, withdrawal }
     AttestedCommittee { committee, genesis, epoch, hash, generation, generation_id, hold }
     ListingScope { committee, from_ms, until_ms, after }

@@ -2,7 +2,7 @@
 
 use crate::script::Script;
 use quorate_client_core::Fleet as Nodes;
-use quorate_crypto::SecretKey;
+use quorate_crypto::{PublicKey, SecretKey};
 use quorate_policy::{Address, Policy};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
 use quorate_protocol::reply::CommitteeView;
@@ -165,11 +165,19 @@ impl Fleet {
 
     /// The first two people change a vault, and pardon any restore.
     pub fn rotate(&mut self, vault: usize, edit: impl FnOnce(&mut Config)) {
+        self.settle(vault, None, edit);
+    }
+
+    pub fn pardon(&mut self, vault: usize, key: PublicKey) {
+        self.settle(vault, Some(key.into()), |_| ());
+    }
+
+    fn settle(&mut self, vault: usize, pardoned: Option<Suspect>, edit: impl FnOnce(&mut Config)) {
         let view = self.view(vault);
         let (live, terms) = (&view.epoch, self.terms(&view, 60_000));
         let mut config = live.config().clone();
         edit(&mut config);
-        let lost = view.revocation.map(|_| Suspect::LOST);
+        let lost = view.revocation.map(|_| Suspect::LOST).or(pardoned);
         let next = Arc::new(live.settling(config, Pardon::after(live, lost, terms.nonce)).unwrap());
         let proposal = Proposal { next, proposer: key(1).public_key(), terms };
         let id = proposal.id();

@@ -3,7 +3,7 @@
 use crate::fleet::*;
 use crate::judge::{Decision, Judge, Read};
 use crate::machine::Machine;
-use quorate_crypto::PublicKey;
+use quorate_crypto::{PublicKey, SecretKey};
 use quorate_gate_api::{self as api, Act, Bid, Fate, Offer, Standing, Verdict};
 use quorate_policy::{Address, Amount, Transfer};
 use quorate_protocol::attestation::Attestation;
@@ -890,6 +890,43 @@ fn only_those_on_whom_a_wait_began_back_it() {
     }
 }
 
+/// A seed draws who leaves, whether the report comes before the gate's vote or after it, and what settles it.
+#[test]
+fn a_transfer_waits_while_a_key_that_it_rests_on_has_left_and_is_reported() {
+    for seed in 0..16 {
+        let mut it = Story::new(seed);
+        let [is_opener, has_voted, is_revoked, is_its_key] = [1, 2, 4, 8].map(|bit| seed & bit > 0);
+        let id = it.open_lasting(1, 1500);
+        it.approve_by(id, [1, 3]);
+        let leaver = key(if is_opener { BACKEND } else { 3 }).public_key();
+        let stolen = if is_its_key { leaver } else { SecretKey::from_seed([9; 32]).public_key() };
+        it.fleet.rotate(0, |config| replace(config, leaver));
+        if has_voted {
+            let vote = it.serve_wait(id, 9).unwrap();
+            it.cast(vote);
+        }
+        let live = it.fleet.view(0).epoch;
+        let by = Endorsement::new(key(2), &Report::message_for(&live, &stolen));
+        it.fleet.ask(Request::Report(Report::new(&live, stolen, by).into())).unwrap();
+        let is_paid = |it: &mut Story| {
+            it.serve_wait(id, 9).into_iter().for_each(|vote| it.cast(vote));
+            let approval = Vec::from_iter(it.fetch(id));
+            it.show(0, (approval, Vec::new()), true);
+            it.judge.is_paid(id)
+        };
+        assert_eq!(is_paid(&mut it), !is_its_key, "seed {seed}");
+        if is_its_key {
+            let is_approved = it.fetch(id).unwrap().outcome == Outcome::Approved;
+            assert_eq!(is_approved, has_voted, "seed {seed}");
+            match is_revoked {
+                true => it.fleet.rotate(0, |config| config.revoke(stolen)),
+                false => it.fleet.pardon(0, stolen),
+            }
+            assert_eq!(is_paid(&mut it), !is_revoked, "seed {seed}");
+        }
+    }
+}
+
 /// That release keeps no approvers, also when it writes a promise again after an operator has gone back.
 #[test]
 fn a_promise_of_release_0_10_0_is_paid_only_if_none_of_its_approvers_is_revoked() {
@@ -967,9 +1004,13 @@ fn release_0_10_0_finds_a_charge_in_its_window_after_the_gate_was_down() {
 }
 
 /// The spare key takes the seat.
-fn revoke(config: &mut Config, stolen: PublicKey) {
-    for member in config.members.iter_mut().filter(|it| it.key == stolen) {
+fn replace(config: &mut Config, leaver: PublicKey) {
+    for member in config.members.iter_mut().filter(|it| it.key == leaver) {
         member.key = key(SPARE).public_key();
     }
+}
+
+fn revoke(config: &mut Config, stolen: PublicKey) {
+    replace(config, stolen);
     config.revoke(stolen);
 }

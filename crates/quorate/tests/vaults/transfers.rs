@@ -168,3 +168,19 @@ fn a_vote_for_more_gas_frees_a_vault_whose_transaction_has_too_little() {
     assert_eq!(rig.await_status("w-1", "is paid by"), 0);
     assert_eq!(rig.received(Some(TOKEN)), 1_000_000);
 }
+
+#[test]
+fn a_transfer_whose_opener_has_left_and_is_reported_waits_for_a_pardon() {
+    let mut rig = Rig::new(1, "");
+    rig.open("w-1", "1 ETH");
+    rig.desk.ok("quorate key generate heir.key");
+    rig.desk.json("quorate key replace backend.pub heir.pub --policies . -k ann.key -k heir.key");
+    let said = rig.desk.run("quorate key revoke backend.pub --freeze -k heir.key --wait 0s -y").1;
+    assert!(said.contains("report"), "{said}");
+    rig.start_relay("--confirmations 1");
+    assert_eq!(rig.await_status("w-1", "has left and is reported as stolen"), 6);
+    assert_eq!(rig.mined(), 0);
+
+    rig.desk.json("quorate rotation propose v0 --pardon backend.pub --approve -k ann.key");
+    assert_eq!(rig.await_status("w-1", "is paid by transaction 0x"), 0);
+}

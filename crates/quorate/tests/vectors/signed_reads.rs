@@ -10,7 +10,7 @@ use quorate_protocol::attestation::{
 use quorate_protocol::listing::{ListedDecision, Listing, ListingScope};
 use quorate_protocol::proof::Trust;
 use quorate_protocol::reply::{CommitteeView, Gap, GapCause, Outcome, Revocation};
-use quorate_protocol::{Endorsement, GenerationId, Id, Nonce};
+use quorate_protocol::{Endorsement, Fingerprint, GenerationId, Id, Nonce, Suspect};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, HashMap};
 
@@ -53,10 +53,12 @@ fn attestations(nonce: Nonce) -> Vec<(&'static str, bool, Attestation)> {
             withdrawal: None,
             ..stopped.clone()
         };
-        Some(AttestedDecisions { now_ms: OPENED_MS + 9, each: vec![stopped, open] })
+        let reported = vec![Suspect::Fingerprint(Fingerprint([7; 8])), carol.into()];
+        Some(AttestedDecisions { now_ms: OPENED_MS + 9, each: vec![stopped, open], reported })
     };
     let by_node = |it: &[u8]| Endorsement::new(&key("node"), it);
     let full = Attestation::new(network, nonce, 0, vec![clear], with(&[alice], &[bob]), by_node);
+    let unreported = with(&[alice], &[bob]).map(|it| AttestedDecisions { reported: vec![], ..it });
     vec![
         ("nothing is held", true, true_one(&[clear])),
         ("two committees, one with no generation id", true, true_one(&[clear, other])),
@@ -80,6 +82,11 @@ fn attestations(nonce: Nonce) -> Vec<(&'static str, bool, Attestation)> {
             "a rejection is shown as an approval",
             false,
             Attestation { decisions: with(&[alice, bob], &[]), ..full.clone() },
+        ),
+        (
+            "the reports were taken out",
+            false,
+            Attestation { decisions: unreported, ..full.clone() },
         ),
         ("the decisions were taken out", false, Attestation { decisions: None, ..full }),
     ]

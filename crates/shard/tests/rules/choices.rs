@@ -28,7 +28,7 @@ fn a_founding_with_no_stamp_lapses_with_its_generation_at_level_7_too() {
     assert!(shard.run(old).is_err(), "open bug K23: the committee is founded again");
 }
 
-/// Payers hold this approval by themselves. The gate goes by what the service signs.
+/// Payers and the gate hold this approval by themselves. Those of earlier releases go by the service.
 #[test]
 #[should_panic(expected = "open bug K33")]
 fn the_service_holds_an_approval_by_a_key_that_was_reported_after_it_left() {
