@@ -1,6 +1,6 @@
 # Payments that were called wrong by design, decided anew
 
-> Of K11 and K12, one case is a bug and stays open: a retry opens again what its opener has withdrawn. The others are what the caller asked for. No code was changed.
+> Of K11 and K12, one case is a bug: a retry opens again what its opener has withdrawn. The others are what the caller asked for.
 
 A model went through each case again, and asked what a user would expect. All of this is on paper.
 
@@ -9,7 +9,7 @@ A model went through each case again, and asked what a user would expect. All of
 | K11: an open with `--no-reference` is repeated, and both are paid | No bug. A killed job's second run and next month's rent are the same request, and the caller has said that a second decision does no harm. [The guesses of 0.9.0](references-are-required.md) missed a copy that was on its way |
 | K12: the executor pays after the deadline | No bug. The deadline ends the vote. At the peak it is two seconds, a deferred approval counts only at it, and a freeze holds approvals for days. An executor that refused late approvals would drop all of those. Its line has `deadline_ms` for a program that wants to, and a vault enforces it |
 | K12: a skipped approval reads `clear` | No bug. A skip needs no key, so if the service showed it, whoever has an executor's file could cancel payments. A stop is the signed way |
-| K12: a retry opens a withdrawn payment again | **Open.** Nobody expects an idempotency key to undo a cancellation |
+| K12: a retry opens a withdrawn payment again | **A bug.** Nobody expects an idempotency key to undo a cancellation |
 
 ## The withdrawn payment
 
@@ -21,7 +21,7 @@ The retry is the same request as the manual's own "withdraw it and open it again
 | Clients read the reference first, and need a flag to open it again | It adds a read to every open, and a withdrawal can come between the two |
 | A withdrawal keeps its reference against the same payload, within the epoch that it captured | This would do, since both uses of the manual follow a rotation. But the archive, the record of duplicates and both checkers rest on a kept reference being kept for good, and each would need the new rule |
 
-Until then, cancel with a stop by another key than the opener's. `a_retry_does_not_open_again_what_its_opener_has_withdrawn` in [`payments.rs`](../../crates/shard/tests/rules/payments.rs) is expected to fail.
+The third cure [was built later](bugs/k12-a-retry-undid-a-withdrawal.md).
 
 ## Smaller rows that stay
 

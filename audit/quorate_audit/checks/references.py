@@ -194,7 +194,9 @@ class _Judge:
         if given is None or given is signed:
             return given is signed and call.done
         freed = given.first_as(*_FREEING)
-        was_free = freed and freed.received < signed.first_sent
+        # A withdrawal keeps the reference against the same payload, until a rotation.
+        is_retry = call.done and given.first_as("withdrawn")
+        was_free = freed and freed.received < signed.first_sent and not is_retry
         return (given.payload == signed.payload) == call.done and not (
             freed and was_free and not self.may_be_lost(freed, call)
         )

@@ -85,7 +85,7 @@ export class Decision extends Question {
 
   /**
    * Ends it for good, even after this key's approval. Its reference then stays taken. If the stopper
-   * opened it, this is a plain withdrawal, which frees the reference.
+   * opened it, this is a plain withdrawal, which lets it be opened again.
    */
   stop(stopper: Signer, options?: Abortable) {
     return this.vote("withdraw", stopper, options);

@@ -140,7 +140,7 @@ class Decision(_Item[Open, Tally]):
     def stop(self, stopper: Signer) -> Tally:
         """Ends it for good, even after this key's approval. Its reference then stays taken.
 
-        If the stopper opened it, this is a plain withdrawal, which frees the reference.
+        If the stopper opened it, this is a plain withdrawal, which lets it be opened again.
         """
         return self._vote("withdraw", stopper)
 

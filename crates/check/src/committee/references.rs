@@ -3,8 +3,9 @@
 use super::Committee;
 use crate::decision::{Decision, Met};
 use crate::moment::Moment;
-use crate::record::{Answer, Ask, Choice, Digest, ItemId, Outcome};
+use crate::record::{Answer, Ask, Choice, Digest, Epoch, ItemId, Outcome};
 use crate::violation::{Checked, breach, require};
+use std::sync::Arc;
 
 impl Decision {
     /// Whether it is known to keep its reference for good.
@@ -22,9 +23,12 @@ impl Decision {
             || item.stoppers.iter().any(|key| ballots.has_counted((*key, Choice::Withdraw)))
     }
 
+    fn is_withdrawn(&self) -> bool {
+        matches!(self.item.held.end, Some((Outcome::Withdrawn, _)))
+    }
+
     fn may_keep_reference(&self) -> bool {
-        let is_withdrawn = matches!(self.item.held.end, Some((Outcome::Withdrawn, _)));
-        self.keeps_reference() || is_withdrawn && self.item.may_be_stopped()
+        self.keeps_reference() || self.is_withdrawn() && self.item.may_be_stopped()
     }
 
     /// Whether it may have opened and given up its reference before `later` opened.
@@ -115,7 +119,12 @@ impl Committee {
         let Some(other) = self.holder(holder, reference)? else { return Ok(()) };
         let is_same = other.claim == Some((reference, payload));
         require!(is_same == shown.is_some(), U, "the payloads are compared wrongly");
-        let was_free = other.item.ended_by(first_sent).is_some() && !other.may_keep_reference();
+        // A withdrawal keeps the reference against the same payload, until its committee rotates.
+        let may_be_live = |it: &Arc<Epoch>| it.number >= self.chain.reported_by(first_sent);
+        let is_retry =
+            is_same && other.is_withdrawn() && other.captured.as_ref().is_none_or(may_be_live);
+        let was_free =
+            other.item.ended_by(first_sent).is_some() && !other.may_keep_reference() && !is_retry;
         require!(!was_free || moment.is_shaky(), U, "{holder:x} had given up the reference");
         require!(other.item.may_exist(), R, "{holder:x} was refused, yet it has the reference");
         shown.map_or(Ok(()), |shown| self.handle_answer(Ask::Submit(holder), shown, moment))

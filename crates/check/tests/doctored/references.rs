@@ -68,6 +68,12 @@ fn a_reference_is_free_once_its_decision_is_withdrawn() {
 }
 
 #[test]
+fn a_withdrawal_may_keep_its_reference_against_the_same_payload() {
+    let shown = opened(&first(), Outcome::Withdrawn, 0);
+    open(&mut holding(Outcome::Withdrawn), 4, 5, instead(2, shown)).passes();
+}
+
+#[test]
 fn the_payload_decides_between_success_and_refusal() {
     open(&mut holding(Outcome::Open), 4, 5, taken(2)).breaks_as(Promise::U, "payloads");
     open(&mut holding(Outcome::Open), 4, 9, instead(2, fresh())).breaks_as(Promise::U, "payloads");

@@ -75,6 +75,9 @@ pub mod since {
     /// Spent ids linger on after a short retention is raised.
     pub const LINGERING_IDS: Level = 9;
 
+    /// A withdrawn decision keeps its reference against the same payload, within its epoch.
+    pub const KEPT_WITHDRAWALS: Level = 9;
+
     /// The fleet committee may name the zones that lead.
     pub const LEADING_ZONES: Level = 8;
 

@@ -52,6 +52,19 @@ fn opening_again_gives_the_first_decision_even_after_a_restart() {
 }
 
 #[test]
+fn opening_again_does_not_undo_a_withdrawal() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id(OPEN);
+    desk.json(&format!("quorate decision withdraw treasury {id}"));
+    for _and_after_a_restart in 0..2 {
+        desk.exits(8, &format!("{OPEN} --approve -y"), "its opener withdrew it");
+        desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    }
+    desk.json("quorate rotation propose treasury --drill --approve -k alice.key -k bob.key");
+    assert_ne!(desk.id(OPEN), id);
+}
+
+#[test]
 fn no_text_names_another_reference_than_it_does_in_the_api() {
     let desk = treasury(ONE_NODE);
     let id = desk.id("quorate decision open treasury pay --reference w-1");

@@ -94,6 +94,10 @@ impl Session {
                 "{stopper} stopped it, so its reference stays taken; ask them before you open it under another"
             );
             done.setback = Some(Stop::NotApproved(why).into());
+        } else if done.first_opened().is_some() && done.outcome() == Some(Outcome::Withdrawn) {
+            let why =
+                "its opener withdrew it; to pay it after all, open it under another reference";
+            done.setback = Some(Stop::NotApproved(why.into()).into());
         } else if matches!(&done.reply, Reply::Opened(it) if it.tally.outcome == Outcome::Interrupted)
         {
             let why = "nothing can approve it now, and its reference stays taken; \

@@ -49,21 +49,25 @@ impl Screen {
         keys.iter().take(PREFETCHED_OPENS).for_each(prefetch);
         for (nth, (pending, slot, own)) in self.opens.iter_mut().enumerate() {
             keys.get(nth + PREFETCHED_OPENS).into_iter().for_each(prefetch);
+            let Request::Open(open) = &*pending.request else { unreachable!("only opens refer") };
             let mut screen =
                 |key: &Digest, spelling| match self.screening.glance(key, spelling, archive) {
                     Ok(Screened::No) if self.looks > 0 => {
                         self.looks -= 1;
-                        let found = self.screening.look(*slot, key, archive);
+                        let found = self.screening.look(*slot, key, &open.body, archive);
                         self.has_failed_to_look |= found.is_err();
                         Ok(found.unwrap_or_default())
                     }
                     glanced => glanced.map(|screened| (screened, None)),
                 };
             let found = match screen(own, Spelling::Own) {
-                Ok((Screened::Free(_), _)) => match screen(&alias_of(*own), Spelling::Alias) {
-                    Ok((Screened::Taken(at), _)) => Ok((Screened::Respelt(at), None)),
-                    found => found,
-                },
+                own_use @ Ok((Screened::Free(_) | Screened::Withdrawn(..), _)) => {
+                    match screen(&alias_of(*own), Spelling::Alias) {
+                        Ok((Screened::Free(_), _)) => own_use,
+                        Ok((Screened::Taken(at), _)) => Ok((Screened::Respelt(at), None)),
+                        found => found,
+                    }
+                }
                 found => found,
             };
             let Ok((screened, keeper)) = found else { return self.failed_at = Some(nth) };

@@ -17,7 +17,8 @@ pub(super) type Duplicates = BTreeMap<Id, (Slot, Met)>;
 pub(super) enum Met {
     Decision(Id),
     /// The decision was archived, where no replica looks as it applies. Such a one keeps the reference for good, so it
-    /// is the latest, unless it has been dropped and one has opened with this serial or a higher.
+    /// is the latest, unless it has been dropped and one has opened with this serial or a higher. The leader
+    /// [names](super::Command::Met) one that keeps it only for a time.
     ArchivedBefore(Serial),
 }
 

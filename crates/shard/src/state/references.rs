@@ -6,6 +6,9 @@
 //! the two: a checkpoint archives only what had ended when the leader logged that checkpoint, so before
 //! it prepared any later open.
 //!
+//! An opener's own withdrawal frees a reference, but not for the same question in the same epoch, which is what a
+//! backend's retry asks. Only the leader judges that. So a thief can use up no reference beyond his removal.
+//!
 //! An open that finds its reference taken is logged all the same, spends its id, and is kept among the
 //! [duplicates](super::duplicates). Without that: a service signs withdrawal 17 anew and is given the first
 //! decision, the signers reject it, a delayed copy of the second request arrives, and a decision opens
@@ -18,7 +21,9 @@ use super::duplicates::Met;
 use super::ended::Block;
 use super::lookup::{Item, ReadAhead, Search};
 use super::stored::{alias_in, reference_in};
-use super::{Answering, ArchiveReader, LogIndex, Lookup, OutcomeNumber, Serial, ShardState, Slot};
+use super::{
+    Answering, ArchiveReader, Command, LogIndex, Lookup, OutcomeNumber, Serial, ShardState, Slot,
+};
 use foldhash::HashMap;
 use quorate_crypto::Hash;
 use quorate_planted::planted;
@@ -126,6 +131,12 @@ impl Decision {
         self.keeps_reference() && self.outcome != Outcome::Open
     }
 
+    /// Whether it was withdrawn, and `open` asks the same again.
+    fn is_undone_by(&self, open: &Open) -> bool {
+        self.outcome == Outcome::Withdrawn
+            && self.claim.as_ref().is_some_and(|it| it.payload == digest_of_question(open))
+    }
+
     /// The answer to another open with its reference.
     fn answer_rival(&self, open: &Open, captured: &Epoch, lookup: &Lookup) -> Answer {
         let has_its_rule = self.jury(captured).rule().map(|it| it.name) == open.rule;
@@ -163,12 +174,20 @@ pub enum Screened {
     Free(u16),
     Taken(u16),
     Respelt(u16),
+    /// Its opener has withdrawn the same question, which had captured this epoch. A [`Keeper`] comes with it.
+    Withdrawn(u16, u32),
 }
 
-/// A decision that keeps its reference for good, as an open met it. The retention may drop it while that
+/// An ended decision that keeps its reference, as an open met it. The retention may drop it while that
 /// open is being turned away, so the open takes it along for its answer.
 #[derive(Clone)]
 pub(crate) struct Keeper(Box<Decision>);
+
+impl Keeper {
+    pub fn id(&self) -> Id {
+        self.0.id
+    }
+}
 
 #[derive(Clone, Copy)]
 enum Latest {
@@ -250,18 +269,61 @@ impl ShardState {
 
     /// Where an open stands as to its reference, for a leader, who goes by all that it has in memory.
     pub fn use_of(&self, open: &Open, screened: Screened) -> Use {
-        let Some((_, key)) = self.key_of(open) else { return Use::Free };
+        let Some((slot, key)) = self.key_of(open) else { return Use::Free };
         let References { left_at, edition, .. } = self.references;
         let archived = match screened {
             _ if left_at == 0 || planted!("reference-leaves-with-the-memory") => Use::Free,
             Screened::Free(at) if at == edition => Use::Free,
             Screened::Taken(at) if at == edition => Use::Taken,
             Screened::Respelt(at) if at == edition => Use::Respelt,
+            Screened::Withdrawn(at, epoch) if at == edition => {
+                if self.keeps_withdrawals_of(slot, epoch) { Use::Taken } else { Use::Free }
+            }
             _ => Use::Unscreened,
         };
         match self.use_in_memory(&key, 0).unwrap_or(archived) {
+            Use::Free if self.withdrawn_in_memory(open, slot, &key).is_some() => Use::Taken,
             Use::Free => self.use_of_other_spellings(alias_of(key), archived),
             own => own,
+        }
+    }
+
+    /// `epoch` is the low half of an epoch's number.
+    fn keeps_withdrawals_of(&self, slot: Slot, epoch: u32) -> bool {
+        self.rules().keeps_withdrawals()
+            && self.committee(slot).live().number as u32 == epoch
+            && !planted!("retry-undoes-a-withdrawal")
+    }
+
+    /// The withdrawn decision that this open must not open again, if that is in memory.
+    fn withdrawn_in_memory(&self, open: &Open, slot: Slot, key: &Digest) -> Option<Id> {
+        let (latest, _) = self.latest_in_memory(key)?;
+        (latest.is_undone_by(open) && self.keeps_withdrawals_of(slot, latest.epoch as u32))
+            .then_some(latest.id)
+    }
+
+    /// Names the withdrawn decision that turns an open away. A later one can take its reference, and the index then
+    /// finds only that. `archived` is what the open's screening has met.
+    pub(super) fn name_withdrawn(
+        &self,
+        open: &Open,
+        id: Id,
+        screened: Screened,
+        archived: Option<Id>,
+    ) -> Option<Command> {
+        let (slot, key) =
+            self.key_of(open).filter(|_| !planted!("duplicate-forgets-a-withdrawal"))?;
+        let holder = match self.references.latest.contains_key(&key) {
+            true => self.withdrawn_in_memory(open, slot, &key),
+            false => archived.filter(|_| matches!(screened, Screened::Withdrawn(..))),
+        };
+        Some(Command::Met(Box::new([id, holder?])))
+    }
+
+    /// See [`Command::Met`].
+    pub(super) fn apply_met(&mut self, [id, holder]: [Id; 2]) {
+        if let Some((_, met @ Met::ArchivedBefore(_))) = self.saved.duplicates.get_mut(&id) {
+            *met = Met::Decision(holder);
         }
     }
 
@@ -472,12 +534,16 @@ impl Screening {
         &self,
         slot: Slot,
         key: &Digest,
+        open: &Open,
         archive: &impl ArchiveReader,
     ) -> Result<(Screened, Option<Keeper>), Failure> {
         let archive = &Visible(archive, &self.cuts);
-        Ok(match archived(slot, key, self.through, archive)?.filter(|it| it.keeps_reference()) {
-            Some(decision) => (Screened::Taken(self.edition), Some(Keeper(decision))),
-            None => (Screened::Free(self.edition), None),
+        Ok(match archived(slot, key, self.through, archive)? {
+            Some(it) if it.keeps_reference() => (Screened::Taken(self.edition), Some(Keeper(it))),
+            Some(it) if it.is_undone_by(open) && it.reference() == open.reference.as_ref() => {
+                (Screened::Withdrawn(self.edition, it.epoch as u32), Some(Keeper(it)))
+            }
+            _ => (Screened::Free(self.edition), None),
         })
     }
 }

@@ -240,7 +240,7 @@ impl ShardState {
             Witnessed { length, .. } => self.activate_up_to(*length),
             WitnessBy { .. } if planted!("seal-outlives-a-roster") => {}
             MaySeal | Activate { .. } | Found(_) | Founder(_) | Mark { .. } | RecordOutcomes => {}
-            Lease { .. } | Age { .. } | Served { .. } | Tick | Shelved(_) => {}
+            Lease { .. } | Age { .. } | Served { .. } | Tick | Shelved(_) | Met(_) => {}
             _ => self.activate_up_to(u64::MAX),
         }
         true

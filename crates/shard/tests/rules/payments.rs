@@ -61,21 +61,34 @@ fn a_stopper_withdraws_after_approving_and_the_reference_stays_taken() {
 }
 
 #[test]
-fn an_openers_own_withdrawal_frees_the_reference_though_it_is_a_stopper() {
+fn an_openers_own_withdrawal_frees_the_reference_after_a_rotation_though_it_is_a_stopper() {
     let mut shard = shard_with(stopped_by("ab", config("abc", 2)));
     let item = open(&mut shard, 'b', "tomorrow");
     assert_eq!(shard.vote(&item, 'b', Withdraw), Ok(Outcome::Withdrawn));
     assert_eq!(shard.certificate(&item).stopper(), None);
+    shard.rotate(config("ac", 2));
     let (id, outcome) = retry(&mut shard, 'c', "tomorrow");
     assert!(id != item.id && outcome == Outcome::Open);
 }
 
 #[test]
-#[should_panic(expected = "open bug K12: ")]
 fn a_retry_does_not_open_again_what_its_opener_has_withdrawn() {
+    for level in [8, 9] {
+        let mut shard = Shard::of_format(level, Limits::default(), config("abc", 2));
+        let item = open(&mut shard, 'a', "w-17");
+        shard.vote(&item, 'a', Withdraw).unwrap();
+        assert_eq!(retry(&mut shard, 'a', "w-17") == (item.id, Outcome::Withdrawn), level == 9);
+    }
+}
+
+/// It is the same request as a reopening under a looser policy.
+#[test]
+#[should_panic(expected = "open bug K12: ")]
+fn nor_does_one_after_a_rotation() {
     let mut shard = shard_with(config("abc", 2));
     let item = open(&mut shard, 'a', "w-17");
     shard.vote(&item, 'a', Withdraw).unwrap();
+    shard.rotate(config("abd", 2));
     assert!(retry(&mut shard, 'a', "w-17").0 == item.id, "open bug K12: it can be paid after all");
 }
 

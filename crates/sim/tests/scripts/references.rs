@@ -6,6 +6,7 @@ use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_sim::{Lane, Scenario};
 use quorate_store::{Disk, SimDisk};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 /// Long enough for a checkpoint, and for what it archived to leave memory.
 pub const ARCHIVED_MS: u64 = 4000;
@@ -218,7 +219,7 @@ fn a_withdrawal_frees_nothing_until_it_is_witnessed() {
     let mut script = archiving(Scenario::calm(7, 3, 1));
     let replicas = script.replicas(0);
     let (leader, others) = (replicas[0], script.others(&replicas));
-    let [first, second] = ["pay"; 2].map(|it| script.refer(leader, "17", it));
+    let [first, second] = ["pay", "pay less"].map(|it| script.refer(leader, "17", it));
     script.given(leader, &first).unwrap();
     script.world.isolate(&others);
     for request in [first.vote(Choice::Withdraw), second.request.clone()] {
@@ -472,7 +473,51 @@ fn a_stopped_decision_keeps_its_reference_in_memory_and_in_the_archive() {
     script.assert_taken(0, "17", &first, Outcome::Withdrawn);
     script.ended(0, "18", Choice::Withdraw);
     script.world.sleep(ARCHIVED_MS);
+    script.rotate(0);
+    script.assert_taken(0, "17", &first, Outcome::Withdrawn);
     script.ended(0, "18", Choice::Approve);
+}
+
+/// A seed draws the payloads, the rotations, and where the withdrawn decision has gone. Every open is sent again later.
+#[test]
+fn a_withdrawal_keeps_its_reference_against_the_same_payload_until_a_rotation() {
+    for seed in 0..8 {
+        let (mut script, mut rng) =
+            (archiving(Scenario::calm(3, 3, 1)), StdRng::seed_from_u64(seed));
+        let (mut kept, mut answers) = (None, Vec::new());
+        for _ in 0..24 {
+            match rng.random_range(0..8) {
+                0 => {
+                    script.rotate(0);
+                    kept = None;
+                }
+                1 => script.restart(&[0, 1, 2]),
+                2 | 3 => script.world.sleep([1200, ARCHIVED_MS][rng.random_range(0..2)]),
+                _ => {
+                    let payload = if rng.random_bool(0.7) { "pay" } else { "pay less" };
+                    let item = script.refer(0, "17", payload);
+                    let given = script.given(0, &item);
+                    match kept.filter(|(_, it)| *it == payload) {
+                        Some((id, _)) => {
+                            assert_eq!(given, Ok((id, Outcome::Withdrawn)), "seed {seed}")
+                        }
+                        None => {
+                            assert_eq!(given, Ok((item.id, Outcome::Open)), "seed {seed}");
+                            assert_eq!(
+                                script.send(0, item.vote(Choice::Withdraw)),
+                                Ok(Outcome::Withdrawn)
+                            );
+                            kept = Some((item.id, payload));
+                        }
+                    }
+                    answers.push((item, given.unwrap().0));
+                }
+            }
+            for (item, id) in &answers {
+                assert_eq!(script.given(0, item), Ok((*id, Outcome::Withdrawn)), "seed {seed}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -104,7 +104,7 @@ fn no_reference_is_paid_while_that_of_a_skip_is_lost_until_an_operator_states_it
 fn a_release_for_a_revoked_key_does_not_excuse_a_skipped_reference() {
     let desk = treasury(ONE_NODE);
     assert_eq!(desk.execute(0, "", ""), NOTHING);
-    let skipped = desk.approve("treasury", "rent --reference may", "alice");
+    let skipped = desk.approve("treasury", "lease --reference may", "alice");
     desk.order(&format!("skip treasury {skipped}"));
     desk.json(&format!("quorate decision withdraw treasury {skipped}"));
     let id = desk.approve("treasury", "rent --reference may", "carol bob");

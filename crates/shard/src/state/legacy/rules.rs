@@ -65,6 +65,8 @@ rules! {
     counts_slow_steps: since::SOUNDINGS,
     /// When a short retention is raised, spent ids linger on until the horizon that it left has passed.
     ids_linger_until_the_horizon: since::LINGERING_IDS,
+    /// A leader does not open again what its opener has withdrawn in the live epoch.
+    keeps_withdrawals: since::KEPT_WITHDRAWALS,
 }
 
 // A running node has all of these in force. They are off only while it replays an older log.

@@ -4,7 +4,7 @@ use crate::state;
 use quorate_crypto::Hash;
 use quorate_protocol::ledger::Ballot;
 use quorate_protocol::stored::{V2, layouts};
-use quorate_protocol::{Link, Name, Proposal, Signed, Vote, fleet};
+use quorate_protocol::{Id, Link, Name, Proposal, Signed, Vote, fleet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -96,4 +96,5 @@ enum Command {
     Lease {
         until_ms: u64,
     },
+    Met(Box<[Id; 2]>),
 }
