@@ -119,6 +119,23 @@ mod tests {
         verified.map(|(version, nodes)| (version, nodes.iter().map(|node| node.id).collect()))
     }
 
+    /// Y443. The numbers are those that 0.10.0 sends.
+    #[test]
+    fn news_of_a_shelf_or_of_leading_zones_is_read_as_it_was_sent_and_an_intent_is_not() {
+        let (stores, key_hash) = (vec!["one".parse().unwrap()], NETWORK);
+        let shelf =
+            super::super::ShelfTerms { stores, key_hash, window_ms: 1, has_one_store: true };
+        let zones = Order::SetLeadingZones { from_version: 1, zones: vec!["east".into()] };
+        for (number, order) in [(13, Order::SetShelf { from_version: 0, shelf }), (14, zones)] {
+            assert_eq!(postcard::to_stdvec(&order).unwrap()[0], number);
+            let sent = RosterNews { orders: vec![order], ..RosterNews::default() };
+            let bytes = postcard::to_stdvec(&sent).unwrap();
+            assert_eq!(postcard::from_bytes::<RosterNews>(&bytes).unwrap().orders, sent.orders);
+        }
+        let intent = serde_json::to_string(&Order::WriteOff { nodes: vec![1] }.intent(0, 1));
+        assert!(serde_json::from_str::<Order>(&intent.unwrap()).is_err());
+    }
+
     #[test]
     fn trust_is_handed_on_from_the_roster_that_a_node_knows_and_from_no_other() {
         assert_eq!(learnt(&news(0, &[0, 1, 2]), NETWORK, 0), Some((3, vec![3])));

@@ -50,7 +50,8 @@ pub enum Order {
     /// A step by which nodes agree on a write-off or a revival. It has no effect, and no client can send it.
     /// It holds the fields of the [intended](Order::intended) order, is stored with that one's signatures,
     /// and needs level 8.
-    #[serde(skip_deserializing)]
+    // Skipping it would renumber the later variants for readers, and not for writers.
+    #[serde(deserialize_with = "refuse")]
     #[schemars(skip)]
     Intent {
         turn: u32,
@@ -64,6 +65,10 @@ pub enum Order {
     /// Makes the next version of the roster, with the same nodes and these leading zones, the best first.
     /// With none, all zones lead alike. It needs level 8.
     SetLeadingZones { from_version: u64, zones: Vec<String> },
+}
+
+fn refuse<'de, D: serde::Deserializer<'de>, T>(_: D) -> Result<T, D::Error> {
+    Err(serde::de::Error::custom("only nodes make intents"))
 }
 
 impl Order {

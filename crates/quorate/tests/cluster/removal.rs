@@ -114,15 +114,21 @@ fn a_new_node_refuses_a_removed_founder_before_it_has_heard_from_the_fleet() {
 
 #[test]
 fn a_founder_that_was_down_while_all_the_others_were_replaced_joins_again() {
-    outlive_the_others(false);
+    outlive_the_others(false, None);
 }
 
 #[test]
 fn a_founder_that_knows_nobody_is_lent_the_record_that_its_ledger_lacks() {
-    outlive_the_others(true);
+    outlive_the_others(true, None);
 }
 
-fn outlive_the_others(is_damaged: bool) {
+/// Y443.
+#[test]
+fn a_founder_that_also_missed_an_order_of_leading_zones_joins_again() {
+    outlive_the_others(false, Some("leading-zones zone-0"));
+}
+
+fn outlive_the_others(is_damaged: bool, order: Option<&str>) {
     let network = Network::up(4, 3);
     let mut committees = network.found_committees();
     let name = committees[0].name();
@@ -131,6 +137,9 @@ fn outlive_the_others(is_damaged: bool) {
     network.kill([0]);
     if is_damaged {
         spoil_ledger(&network, 0, first.epoch.config().members[0].key.as_bytes());
+    }
+    if let Some(order) = order {
+        network.quorate(&format!("fleet {order} --key fleet/operator.key --yes"));
     }
     // On a machine of its own, nobody would keep its contacts up to date.
     run("cp", &["contacts.json", "old.json"], network.dir.path());
