@@ -1,6 +1,6 @@
 # Y387: after a restore, honest proofs that run at once time out
 
-**Open.** Nothing is lost if the proofs are run again before proving is closed.
+> A front held long proofs to a rate, so those at the end of its line timed out. It now holds none while a restored fleet has yet to close proving.
 
 **Found by** a model that tested the [rate of large checks](m60-enactments-are-checked-at-no-rate.md) on real processes.
 
@@ -8,12 +8,26 @@
 
 **Cause,** by reading. A front holds each such proof for 0.7 s for each one ahead of it. The command goes on past its timeout only if the live epoch has moved, which it has not while the proof is held.
 
-**Cures that were weighed,** of which none was built:
+**Fix.** The node tells its fronts whether its fleet was restored and has yet to close proving. Until then a proof is held to no rate before its check, as in 0.10.0. It still takes turns with other credentials' requests.
 
-- To hold proofs to no rate gives one tenant's forged proofs the front's time again.
-- To do so only while proving is open is the likely cure, but the front does not know whether it is.
-- To let the command send again lengthens the line, since each copy is priced too.
+| Option, weighed by reading | Why not |
+|---|---|
+| Never hold proofs | One tenant's forged proofs would have the front's time again, on every fleet |
+| Let the command send again | Each copy is priced too, so the line grows |
 
-**Test.** `the_last_of_many_long_proofs_is_due_before_its_client_gives_up` is expected to fail. It only adds up the prices, so a cure elsewhere needs a test of its own.
+**Cost.** Between a restore and `close-proving`, a credential that may found committees can keep a front busy with forged proofs.
 
-**Another cost of that rate.** A forged proof is charged its whole price, even on a fleet that was never restored. In one run, forged proofs on four connections to each node took a removal under the same token, in a committee of 12 P-256 keys, from 0.05 s to 1.2 s.
+**Test.** `long_proofs_are_held_to_a_rate_only_once_proving_is_closed` in [`queue.rs`](../../../crates/server/src/intake/queue.rs). It replaces the test that was expected to fail, which only added up the prices.
+
+**The first case,** with debug builds on a busy machine. Each row is one run of 23 proofs.
+
+| Build | Credentials | One proof alone, s | Exited with 6 |
+|---|---:|---:|---:|
+| Before | 3 | 1.2 | 11 |
+| After | 3 | 1.6 | 0 |
+| After | 1 | 2.0 | 0 |
+| After, beside a sweep of seeds on the same cores | 3 | 5.4 | 12 |
+
+**What is left.** In that last run, the proofs that passed took a minute. We take it that the starved nodes' checks alone outlasted the command's ten seconds, but ran no control under that load. Each failed proof passed when it was run again.
+
+**Another cost of that rate,** which stays. A forged proof is charged its whole price, even on a fleet that was never restored. In one run, forged proofs on four connections to each node took a removal under the same token, in a committee of 12 P-256 keys, from 0.05 s to 1.2 s.

@@ -131,28 +131,3 @@ fn try_charge(rate: &mut Rate, price: Duration) -> bool {
     }
     is_due
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use quorate_crypto::{Hash, SecretKey};
-    use quorate_protocol::proof::{Chain, Receipt};
-    use quorate_protocol::{Config, Epoch, Link, Member, Name};
-
-    /// `committee prove` gives up once its proof has not moved for ten seconds.
-    #[test]
-    #[should_panic(expected = "open bug Y387")]
-    fn the_last_of_many_long_proofs_is_due_before_its_client_gives_up() {
-        let keys = Vec::from_iter((0..21).map(|_| SecretKey::generate(Algorithm::P256)));
-        let member = |(n, key): (usize, &SecretKey)| {
-            Member::voter(format!("m{n}").parse().unwrap(), key.public_key())
-        };
-        let config = Config::new(keys.iter().enumerate().map(member).collect(), 21);
-        let link = Link::found(Epoch::first(Hash::ZERO, Name::fleet(), config).unwrap(), &keys);
-        let (links, receipt) = (vec![link.into(); 100], Receipt::new(&keys[0], b""));
-        let chain =
-            Chain { links, receipt, live: 100, time_receipts: Vec::new(), births: Vec::new() };
-        let wait = 22 * price(&Request::Prove(chain.into()), 0);
-        assert!(wait < Duration::from_secs(10), "open bug Y387: it waits {wait:?}");
-    }
-}
