@@ -182,10 +182,10 @@ fn brief_opens_refused_after_a_batch(stolen: usize) -> usize {
     100 * (ms..ms + RUN_MS).step_by(100).filter(is_refused).count()
 }
 
+/// Y376.
 #[test]
-#[should_panic(expected = "open bug Y376: ")]
 fn a_starved_node_takes_brief_opens_once_a_large_batch_has_ended() {
     assert_eq!(brief_opens_refused_after_a_batch(0), 0, "a node that has its time refuses them");
     let refused_ms = brief_opens_refused_after_a_batch(85);
-    assert!(refused_ms < 1000, "open bug Y376: they are refused for {refused_ms} ms");
+    assert!(refused_ms < 1000, "they are refused for {refused_ms} ms");
 }

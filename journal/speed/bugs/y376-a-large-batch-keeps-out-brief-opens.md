@@ -1,6 +1,6 @@
-# Y376: a large batch on starved nodes keeps out brief opens (open)
+# Y376: a large batch on starved nodes keeps out brief opens
 
-> A batch's full window passes for an overload. The node then refuses that credential's brief opens until 15 s after the batch has ended.
+> A batch's full window passes for an overload, and the node then refused that credential's brief opens for 15 s after the batch. A calm node now spares a connection's few brief opens. They are still refused during the batch.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes. It came with the fix of [Y241](y241-an-old-client-drowns-new-nodes.md).
 
@@ -14,6 +14,10 @@
 
 **Cause.** The full window sets a ceiling, and the batch's refusals then mark the node as overloaded. For 15 s such a node refuses each open with under six seconds to live, once it has seen a longer one.
 
-**Fix.** None. After [the mend of Y386](y386-a-dead-shard-passes-for-an-overload.md), one more run still had 88 of 105 brief opens refused. Y241's rule stays, since a refusal is better than the expiry of accepted decisions.
+**Fix.** The rule lasts for 15 s because clients bring opens that have grown stale at other nodes. Those come by the thousand. So a node whose waits are short, and which has refused nothing for half a second, now takes a brief open from a modest connection, if it has two seconds to live. That is the allowance which already lets a small client past a ceiling: about 100 opens for a connection, and 150 a second in all.
 
-**Test.** `a_starved_node_takes_brief_opens_once_a_large_batch_has_ended` in [`windows.rs`](../../../crates/flow/tests/windows.rs) is expected to fail. It drives the node's admission with a model of the client.
+**What is left.** While the batch lasts, brief opens are still refused, since the node cannot tell whether their votes would come in time. So is an open with under two seconds to live, for the whole 15 s.
+
+**Cost,** by calculation. Just after an overload, a node may take about 100 stale opens from each connection, and 300 in all. Each still has two seconds on a calm node.
+
+**Test.** `a_starved_node_takes_brief_opens_once_a_large_batch_has_ended` in [`windows.rs`](../../../crates/flow/tests/windows.rs), which was expected to fail. It drives the node's admission with a model of the client. The models of overloads beside it pass unchanged.
