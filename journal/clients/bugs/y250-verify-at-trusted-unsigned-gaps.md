@@ -13,3 +13,5 @@
 **What is left.** The table of dates in that line is not signed. By editing it, one can hide that an epoch may have been dated early. To sign it would change the bytes of a list, which 0.10.0 has released.
 
 **Test.** `to_accept_one_loss_hides_no_later_one` in [`audits.rs`](../../../crates/quorate/tests/users/audits.rs), on real processes.
+
+`an_edited_table_of_dates_is_noticed`, in the same file, shows what is left, and is expected to fail. A second receipt over the table would leave the list's bytes alone. But an editor could take that out too, so every export of 0.10.0 would have to count as doubted, and the protobuf, the vectors and three clients would change. It was not built.

@@ -114,6 +114,24 @@ fn to_accept_one_loss_hides_no_later_one() {
     desk.exits(6, &questions[1], "--allow-gaps=");
 }
 
+/// The table says how early an epoch may have been dated, so `--at` rests on it.
+#[test]
+#[should_panic(expected = "open bug Y250: ")]
+fn an_edited_table_of_dates_is_noticed() {
+    let desk = treasury(ONE_NODE);
+    let verify = format!("quorate verify audit --at {}", jiff::Timestamp::now());
+    desk.ok("quorate audit export treasury --out audit");
+    desk.ok(&verify);
+    let whole = desk.read("audit");
+    let (rest, end) = whole.trim_end().rsplit_once('\n').unwrap();
+    let mut end: Value = end.parse().unwrap();
+    for row in end["end"]["coverage"]["dating"]["offsets"].as_array_mut().unwrap() {
+        row["offset_ms"] = json!(row["offset_ms"].as_i64().unwrap() + 1000);
+    }
+    desk.write("audit", format!("{rest}\n{end}\n"));
+    assert_ne!(desk.run(&verify).0, 0, "open bug Y250: the table is believed");
+}
+
 #[test]
 fn after_a_restore_no_key_that_could_sign_is_left_out() {
     let desk = treasury(ONE_NODE);
