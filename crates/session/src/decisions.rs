@@ -10,7 +10,7 @@ use quorate_client::{Asked, Committee, Held, Permit, Permits, VerifiedCertificat
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, CommitteeView, Outcome, Revocation};
 use quorate_protocol::{
-    Choice, Clearance, Epoch, Failure, Millis, Name, Payload, Reference, Refusal,
+    Choice, Clearance, Epoch, Failure, Id, Millis, Name, Payload, Reference, Refusal,
 };
 use std::sync::Arc;
 
@@ -173,6 +173,31 @@ impl Session {
         );
         item.learn(&live, &approvals);
         Ok(item)
+    }
+
+    /// A rejection or a withdrawal of a decision whose certificate could not be read, for the reason `why`.
+    /// That stays the failure unless the service still shows the decision as open, as when only its shelf fails.
+    pub async fn draft_unseen(
+        &self,
+        committee: Name,
+        id: Id,
+        choice: Choice,
+        why: anyhow::Error,
+    ) -> Result<Signable> {
+        let is_unreadable = matches!(
+            why.downcast_ref(),
+            Some(Failure::Unknown(_) | Failure::Refused(Refusal::OnHold { .. }))
+        );
+        if choice == Choice::Approve || !is_unreadable {
+            return Err(why);
+        }
+        let view = self.client()?.decision(committee, id).await;
+        let Some(view) = view.ok().filter(|it| it.tally.outcome == Outcome::Open) else {
+            return Err(why);
+        };
+        let epoch = self.epoch(committee, view.tally.epoch).await?;
+        let opener = crate::lingering::opener(&view, &epoch).ok_or(why)?.key;
+        Ok(Signable::new(epoch, Act::VoteUnseen { choice, id, opener }))
     }
 }
 

@@ -1,6 +1,6 @@
-# Y374: a shelved open decision cannot be withdrawn while the stores are down (open)
+# Y374: a shelved open decision cannot be withdrawn while the stores are down
 
-> The command line reads a decision before it votes. If the pack is lost, that read also calls an open decision `interrupted`.
+> The command line read a decision before it voted, and if the pack was lost, that read called an open decision `interrupted`. It now reads `on_hold`, and a rejection, a withdrawal or a stop needs no payload.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes. It came with the fix of [Z40](z40-an-open-decision-filled-the-disks.md), whose manual said that such a decision still takes votes.
 
@@ -10,6 +10,18 @@
 
 **Cause.** The commands first read the certificate. `View::entry` in the core's `shard/shelf/reads.rs` gives the same answer for a lost entry whether or not its decision has ended.
 
-**Fix.** None was tried. The manual now states the case.
+**Fix.** The certificate of an open decision is refused as `on_hold` if one of its entries is lost, whether on the shelf or on every replica. Once the decision has ended it reads `interrupted`, like any certificate that is lost, and the plain read still gives its outcome.
 
-**Test.** `a_decision_that_can_still_pass_does_not_read_interrupted_once_its_pack_is_lost` in [`stalls.rs`](../../../crates/sim/tests/scripts/shelf/stalls.rs) is expected to fail. It shows the wrong answer. The command line's failure has no test.
+| Answer | Verdict, by reading |
+|---|---|
+| `busy` | Clients repeat it until their timeout, so a relay would lose that much in each round for the vault |
+| A new refusal | Released clients would call it unrecognized |
+| **`on_hold`** | Chosen. It can clear, it carries a reason, and no reader takes it for a gap. A signer and a relay treat it as they did `interrupted` |
+
+If the certificate reads so or gets no answer, `decision reject`, `withdraw` and `stop` read the decision's plain view. If that is open, they sign by its id, under the verified epoch, and warn that the payload cannot be read. A vote signs only the id and the epoch's hash.
+
+**What is left.** An approval needs the payload, by design. So does a wallet's key, which signs the payload itself. `stop --reference` does too, since only the certificate proves which decision has the reference.
+
+**Cost.** While the stores are down, such a command first waits for its timeout. When no node answers at all, it now fails after two timeouts in place of one. An older release cannot read the file that `--out` writes for such a vote.
+
+**Tests.** `a_decision_that_can_still_pass_does_not_read_interrupted_once_its_pack_is_lost` in [`stalls.rs`](../../../crates/sim/tests/scripts/shelf/stalls.rs), which was expected to fail, and `an_open_decision_whose_payload_is_lost_can_be_ended_but_not_approved` in [`shelf.rs`](../../../crates/quorate/tests/users/shelf.rs). In the first case, on real processes, the rejection now counts, both with the stores down and with the pack lost. Its withdrawal comes after that, and so still fails.

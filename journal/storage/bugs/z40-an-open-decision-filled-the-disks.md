@@ -18,7 +18,7 @@ A replica already ran without those entries during a refill. A prune still goes 
 | Pin their blocks in the shelf's cache | It is lost at a restart, and memory bounds it |
 | **Drop them when the disk is tight** | Chosen. It changes nothing unless the shard was about to refuse every open |
 
-**Cost.** On such a node, the payload and the certificate of a decision that has been open for longer than the window need a store. If both stores lose that pack they are lost, like any other of that age. Votes and outcomes need no store. Promise D's row now says so. That covers later long decisions too, for as long as they overlap. A second tester found that the clients need more than that: [a signer stops](y372-a-shelved-open-decision-stops-a-signer.md), and [the command line cannot vote](y374-a-shelved-open-decision-cannot-be-withdrawn.md). The fix stays, since full disks that refuse every open were worse.
+**Cost.** On such a node, the payload and the certificate of a decision that has been open for longer than the window need a store. If both stores lose that pack they are lost, like any other of that age. Votes and outcomes need no store. Promise D's row now says so. That covers later long decisions too, for as long as they overlap. A second tester found that the clients need more than that: [a signer stops](y372-a-shelved-open-decision-stops-a-signer.md), and [the command line cannot vote](y374-a-shelved-open-decision-cannot-be-withdrawn.md). Both have been mended since.
 A node must read the packs up to its next kept checkpoint before it drops anything, and those are up to an eighth of their age apart. By calculation, a backlog of 1 TB at 130 MB a second takes a quarter of an hour. A busy disk may use up its reserve meanwhile, and refuses opens until then.
 
 **Tests.** In [`stalls.rs`](../../../crates/sim/tests/scripts/shelf/stalls.rs). `tight_disks_are_freed_beside_a_decision_that_stays_open` is the test that was expected to fail, with disks of 6 MiB in place of endless ones, and with a backup and a restore. `no_disk_fills_beside_a_decision_that_stays_open` adds a refill, restarts, and a vote while the stores are down. `no_prune_takes_the_pack_of_a_decision_that_stays_open` has a retention. The planted bug is `open-decision-fills-the-disk`.

@@ -69,6 +69,9 @@ pub mod since {
     /// A replica that cannot start may ask its peers for their claims, and drop the entries that they do not need.
     pub const NEEDLESS_ENTRIES: Level = 9;
 
+    /// A stream's backlog may put off a decision whose request the shelf does not give.
+    pub const PUT_OFF_DECISIONS: Level = 9;
+
     /// A shard leases its expiries before they are due, and the witnesses gather records for which nothing waits.
     pub const LEASES_AHEAD: Level = 9;
 

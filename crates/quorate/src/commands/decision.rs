@@ -303,7 +303,16 @@ async fn vote(
     choice: Choice,
     reason: Option<Reason>,
 ) -> Result<()> {
-    let certificate = fetch(session, &ballot.target).await?;
+    let (committee, id) =
+        (ballot.target.committee, ballot.target.resolve(session, Subject::Decision).await?);
+    let certificate = match session.decision(committee, id).await {
+        Ok(certificate) => certificate,
+        Err(why) => {
+            let mut item = session.draft_unseen(committee, id, choice, why).await?;
+            item.reason = reason;
+            return print_done(session, session.ask_and_send_one(item, "", &ballot.offline).await?);
+        }
+    };
     // A rejection may race a thief, so it waits for no further read.
     let (reports, reported) = match choice {
         Choice::Approve => alarms::beside_decision(session, &certificate).await?,

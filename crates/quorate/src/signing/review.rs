@@ -143,6 +143,14 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
                 payment + &describe::payload(&open.body.payload) + &warnings,
             )
         }
+        Act::VoteUnseen { choice, .. } => {
+            facts.extend(item.reason.as_ref().map(|it| ("reason", describe::reason(it.as_str()))));
+            let is_stop = item.stop && *choice == Choice::Withdraw;
+            let deed = if is_stop { "STOP".into() } else { shout(choice) };
+            let warning =
+                "WARNING: its payload cannot be read, so go by its id alone. This is final.\n";
+            (format!("{deed} a decision of {committee}"), warning.into())
+        }
         Act::VoteOnProposal { choice, proposal } => {
             let (next, proposer) = (&proposal.body.next, &proposal.body.proposer);
             facts.extend([

@@ -1,9 +1,13 @@
 //! A fleet with a shelf, from its order to a restore and the deletion of what has expired.
 
 use crate::backup::{RESTORED, Stopper, approve};
-use crate::desk::{Desk, treasury};
+use crate::desk::{Desk, ONE_NODE, treasury};
+use crate::new_values::serve_relay;
+use quorate_api::Wire;
+use quorate_api::pb::{self, reply::Kind, response::Answer};
 use quorate_client::ClusterFile;
 use quorate_cluster::reserve_ports;
+use quorate_protocol::Refusal;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Stdio};
@@ -116,6 +120,37 @@ fn live_with_a_shelf(desk: &Desk, first: &str) {
     assert_eq!(prune(""), 0);
     assert!(desk.ok("quorate fleet shelf prune --backup backup --delete").contains("old versions"));
     desk.ok("quorate fleet shelf verify --backup backup");
+}
+
+/// Y374. The relay answers as a node does once the shelf has lost an open decision's entry.
+#[test]
+fn an_open_decision_whose_payload_is_lost_can_be_ended_but_not_approved() {
+    let lose = |response: &mut pb::Response| {
+        if let Some(Answer::Reply(pb::Reply { kind: Some(Kind::Certificate(_)), .. })) =
+            response.answer
+        {
+            let refusal = Refusal::OnHold { reason: "its payload is lost".into() };
+            response.answer = Some(Answer::Refused(refusal.to_wire()))
+        }
+    };
+    let desk = treasury(ONE_NODE);
+    desk.json(
+        "quorate rotation propose treasury --stopper carol --approve -k alice.key -k bob.key",
+    );
+    let _relay = serve_relay(&desk, "relayed.toml", |_| true, lose);
+    for (command, keys, outcome) in [
+        ("withdraw", "-k alice.key", "withdrawn"),
+        ("stop", "-k carol.key", "withdrawn"),
+        ("reject --reason unread", "-k bob.key -k carol.key", "rejected"),
+    ] {
+        let opened = desk.json("quorate decision open treasury pay --no-reference -k alice.key");
+        let id = opened["id"].as_str().unwrap();
+        let run =
+            |command| format!("quorate decision {command} treasury {id} {keys} -y -c relayed.toml");
+        desk.exits(3, &run("approve"), "its payload is lost");
+        desk.exits(0, &run(command), "its payload cannot be read");
+        assert_eq!(desk.json(&format!("quorate decision show treasury {id}"))["outcome"], outcome);
+    }
 }
 
 #[test]

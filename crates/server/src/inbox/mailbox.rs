@@ -4,13 +4,16 @@
 //! *lane*, and the lanes take turns. A notice for which there is no room is not kept: its lane notes
 //! what is [`Owed`], and asks the shard for it as the stream is read. Only an alarm is always
 //! kept, since its proposal may have ended by then.
+//!
+//! A shard may *put off* a decision, which later ones then pass. The lane *probes* for it now and then, and
+//! `caught_up` waits.
 
 use super::letter::{Batch, Draft, Form, Label, Letter};
 use foldhash::HashMap;
 use quorate_planted::planted;
 use quorate_protocol::stream::{Notice, Owed, Stretch};
 use quorate_protocol::{Name, ShardId};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// A batch ends with the notice that takes it past this size.
@@ -39,6 +42,8 @@ pub(super) struct Mailbox {
     start: Start,
     /// The shards that it has rejoined since the last batch. The next says so first.
     missed: BTreeSet<ShardId>,
+    /// The first decision that each lane has had put off, until it probes for that.
+    put_off: BTreeMap<Name, Label>,
 }
 
 /// How far it is from `caught_up`.
@@ -65,6 +70,8 @@ struct Arrears {
 struct Lane {
     letters: VecDeque<Arc<Letter>>,
     owed: Owed,
+    /// It is owed nothing but what was put off, and has had all later decisions.
+    is_probing: bool,
     credit: isize,
     /// While `caught_up` waits for this lane: the first decision that it need not wait for.
     start_ends_at: Option<u64>,
@@ -76,7 +83,19 @@ impl Mailbox {
             |shard: &ShardId| (*shard, Arrears { is_joining: true, ..Arrears::default() });
         let (in_order, lanes, turns, letter_bytes, alarm_bytes, missed) = Default::default();
         let (arrears, start) = (shards.iter().map(joining).collect(), Start::Joining);
-        Self { form, in_order, lanes, turns, arrears, letter_bytes, alarm_bytes, start, missed }
+        let put_off = BTreeMap::new();
+        Self {
+            form,
+            in_order,
+            lanes,
+            turns,
+            arrears,
+            letter_bytes,
+            alarm_bytes,
+            start,
+            missed,
+            put_off,
+        }
     }
 
     pub fn letter_bytes(&self) -> usize {
@@ -109,8 +128,8 @@ impl Mailbox {
         must_wait |= self.letter_bytes >= 2 * WINDOW_BYTES;
         if let Some(lane) = self.lanes.get_mut(&committee) {
             let is_piling_up = self.letter_bytes >= WINDOW_BYTES && !lane.letters.is_empty();
-            must_wait |=
-                lane.owed.epoch || is_decision && (lane.owed.decisions.is_some() || is_piling_up);
+            let is_behind = lane.owed.decisions.is_some() && !lane.is_probing;
+            must_wait |= lane.owed.epoch || is_decision && (is_behind || is_piling_up);
             if let (Some(end), Some(serial)) = (&mut lane.start_ends_at, owed.decisions) {
                 *end = serial.min(*end);
             }
@@ -157,7 +176,20 @@ impl Mailbox {
         if lane.owed == Owed::NOTHING {
             self.arrears.entry(shard).or_default().owed.push_back(committee);
         }
-        lane.owed = lane.owed.and(owed);
+        (lane.owed, lane.is_probing) = (lane.owed.and(owed), false);
+    }
+
+    pub fn has_put_off(&self) -> bool {
+        !self.put_off.is_empty()
+    }
+
+    /// Each lane that has had a decision put off asks for it again, unless it is still behind.
+    pub fn probe(&mut self) {
+        let is_idle = |name: &Name, _: &mut Label| self.lanes[name].owed == Owed::NOTHING;
+        for (committee, label) in Vec::from_iter(self.put_off.extract_if(.., is_idle)) {
+            self.owe(label);
+            self.lanes.entry(committee).and_modify(|lane| lane.is_probing = true);
+        }
     }
 
     /// Turns its letters back into debts, but for the alarms.
@@ -195,7 +227,12 @@ impl Mailbox {
         }
         let anew = Arrears { is_joining: true, follows_miss: true, ..Arrears::default() };
         for committee in self.arrears.insert(shard, anew).unwrap_or_default().owed {
-            self.lanes.entry(committee).and_modify(|lane| lane.owed = Owed::NOTHING);
+            let lane = self.lanes.get_mut(&committee).expect("it is owed something");
+            (lane.owed, lane.is_probing) = (Owed::NOTHING, false);
+            self.close_if_done(committee);
+        }
+        for (committee, _) in Vec::from_iter(self.put_off.extract_if(.., |_, it| it.shard == shard))
+        {
             self.close_if_done(committee);
         }
         self.missed.insert(shard);
@@ -247,19 +284,33 @@ impl Mailbox {
 
     /// `asked` is what [`Self::owed_by`] gave.
     pub fn fill(&mut self, shard: ShardId, asked: &[(Name, Owed)], stretches: Vec<Stretch>) {
-        for (&(committee, was_owed), Stretch { notices, rest }) in asked.iter().zip(stretches) {
+        let is_put_off = |notice: &Notice| matches!(notice, Notice::Missed { .. });
+        for (&(committee, was_owed), Stretch { mut notices, mut rest }) in
+            asked.iter().zip(stretches)
+        {
             let arrears = self.arrears.get_mut(&shard).expect("only an answer settles a debt");
             arrears.is_asking = false;
             arrears.owed.pop_front();
             let lane = self.lanes.get_mut(&committee).expect("it is owed something");
             // If more has become owed meanwhile, this stretch does not begin where the lane ends.
             let is_next = lane.owed == was_owed || planted!("stale-backlog");
+            if std::mem::take(&mut lane.is_probing)
+                && notices.first().is_some_and(|it| is_put_off(&it.1))
+            {
+                notices.truncate(1);
+                rest = Owed::NOTHING;
+            }
             if is_next {
                 lane.owed = rest;
             }
             arrears.owed.extend((lane.owed != Owed::NOTHING).then_some(committee));
             for (owed, notice) in notices.iter().filter(|_| is_next) {
                 let label = Label { shard, committee, owed: *owed };
+                if is_put_off(notice) {
+                    let first = self.put_off.entry(committee).or_insert(label);
+                    first.owed = first.owed.and(*owed);
+                    continue;
+                }
                 let bytes = self.form.encode(notice);
                 self.put(Arc::new(Letter { label, bytes, is_alarm: false }));
             }
@@ -282,7 +333,15 @@ impl Mailbox {
                 alarm_bytes += if letter.is_alarm { letter.bytes.len() } else { 0 };
                 let serial = letter.label.owed.decisions;
                 letters.push(letter);
-                if lane.start_ends_at.take_if(|end| serial >= Some(*end)).is_some() {
+                let is_past = |end: &mut u64| {
+                    // What was put off comes after later decisions.
+                    let is_later = |owed: Owed| owed.decisions.is_none_or(|it| it >= *end);
+                    serial >= Some(*end)
+                        && !self.put_off.contains_key(&committee)
+                        && is_later(lane.owed)
+                        && lane.letters.iter().all(|it| is_later(it.label.owed))
+                };
+                if lane.start_ends_at.take_if(is_past).is_some() {
                     self.start.count_lane();
                 }
             }
@@ -302,7 +361,10 @@ impl Mailbox {
 
     fn close_if_done(&mut self, committee: Name) {
         let lane = &self.lanes[&committee];
-        if lane.letters.is_empty() && lane.owed == Owed::NOTHING {
+        if lane.letters.is_empty()
+            && lane.owed == Owed::NOTHING
+            && !self.put_off.contains_key(&committee)
+        {
             if lane.start_ends_at.is_some() {
                 self.start.count_lane();
             }

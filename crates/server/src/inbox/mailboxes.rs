@@ -13,6 +13,8 @@ use tokio::{sync::Notify, sync::Semaphore, time::Instant};
 
 /// A stream that has been sent nothing for this long gets an empty batch.
 const BEAT: Duration = Duration::from_secs(1);
+/// How often a stream asks for the decisions that a shard has put off.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// What a stream asks of one shard at a time.
 const QUERY_BYTES: (usize, usize) = (16 << 10, 512 << 10);
 const QUERIES_PER_REQUEST: usize = 128;
@@ -83,6 +85,7 @@ pub(super) struct Mailboxes {
     claimant: Claimant,
     /// The stream that has the node's turn, so that its debts do not count.
     spared: Option<(StreamId, Ticket)>,
+    probed_at: Option<Instant>,
     books: Books,
 }
 
@@ -403,7 +406,13 @@ impl Mailboxes {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        for stream in self.by_id.values_mut() {
+        let probes = self.probed_at.is_none_or(|at| at + PROBE_EVERY <= now);
+        self.probed_at = probes.then_some(now).or(self.probed_at);
+        for (id, stream) in &mut self.by_id {
+            if probes && stream.mailbox.has_put_off() {
+                stream.change(&mut self.books, Mailbox::probe);
+                stream.ask_if_it_has_room(*id, &mut self.books);
+            }
             let debts = stream.mailbox.debt_bytes();
             if std::mem::replace(&mut stream.noted_debts, debts) != debts {
                 stream.moved_at = now;

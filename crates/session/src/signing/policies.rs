@@ -51,6 +51,7 @@ impl Signable {
             Act::VoteOnDecision { choice, .. } | Act::VoteOnProposal { choice, .. } => {
                 choice == Choice::Approve
             }
+            Act::VoteUnseen { .. } => false,
             _ => true,
         }
     }

@@ -9,7 +9,7 @@ use crate::error::{unverified, usage};
 use anyhow::Result;
 use quorate_client::guards::Hindsight;
 use quorate_client::{Policies, words};
-use quorate_crypto::{Hash, PublicKey, Reason};
+use quorate_crypto::{Algorithm, Hash, PublicKey, Reason};
 use quorate_keys::Signer;
 use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::reply::ProposalView;
@@ -88,6 +88,8 @@ pub enum Act {
     Propose { terms: Terms, next: Arc<Epoch> },
     /// The signers vote on the decision that `open` began.
     VoteOnDecision { choice: Choice, open: Signed<Open> },
+    /// The signers reject, withdraw or stop a decision whose request cannot be read. Its opener is the server's word.
+    VoteUnseen { choice: Choice, id: Id, opener: PublicKey },
     /// The signers vote on a rotation, or consent to join by it.
     VoteOnProposal { choice: Choice, proposal: Signed<Proposal> },
     /// The signers say that this key is stolen.
@@ -201,12 +203,17 @@ impl Signable {
             Act::VoteOnProposal { proposal: Signed { body, signature }, .. } => {
                 body.next.follows(epoch) && body.proposer.verify(&body.message(), signature)
             }
+            Act::VoteUnseen { choice, .. } => matches!(choice, Choice::Reject | Choice::Withdraw),
             Act::Report { .. } => true,
             Act::Order { .. } => epoch.committee() == Name::fleet(),
         };
         let has_its_reason =
             |by: &Endorsement| by.signature.reason() == self.reason.as_ref().map(Reason::as_str);
-        let may_say_why = matches!(self.act, Act::VoteOnDecision { choice: Choice::Reject, .. });
+        let may_say_why = matches!(
+            self.act,
+            Act::VoteOnDecision { choice: Choice::Reject, .. }
+                | Act::VoteUnseen { choice: Choice::Reject, .. }
+        );
         if !sound
             || self.reason.is_some() && !may_say_why
             || !self.signatures.iter().all(has_its_reason)
@@ -236,6 +243,13 @@ impl Signable {
                 let may_stop = self.stop && self.epoch.is_stopper(key);
                 (may_stop || open.body.opener == *key, Refusal::NotTheAuthor)
             }
+            Act::VoteUnseen { .. } if key.algorithm() == Algorithm::Ethereum => {
+                (false, Refusal::invalid("a wallet signs a vote only with the decision's payload"))
+            }
+            Act::VoteUnseen { choice: Choice::Withdraw, opener, .. } => {
+                (self.stop && self.epoch.is_stopper(key) || opener == key, Refusal::NotTheAuthor)
+            }
+            Act::VoteUnseen { .. } => (self.epoch.decides(key), Refusal::NotAVoter { epoch }),
             Act::VoteOnProposal { choice: Choice::Withdraw, proposal } => {
                 (proposal.body.proposer == *key, Refusal::NotTheAuthor)
             }
@@ -377,6 +391,7 @@ impl Signable {
                 (Subject::Proposal, proposal(author?, terms, next).id())
             }
             Act::VoteOnDecision { open, .. } => (Subject::Decision, open.body.id()),
+            Act::VoteUnseen { id, .. } => (Subject::Decision, *id),
             Act::VoteOnProposal { proposal, .. } => (Subject::Proposal, proposal.body.id()),
             Act::Found | Act::Report { .. } | Act::Order { .. } => return None,
         })
@@ -395,6 +410,7 @@ impl Signable {
             Act::VoteOnDecision { choice, open } => {
                 vote(Subject::Decision, open.body.id(), *choice)
             }
+            Act::VoteUnseen { choice, id, .. } => vote(Subject::Decision, *id, *choice),
             Act::VoteOnProposal { choice, proposal } => {
                 vote(Subject::Proposal, proposal.body.id(), *choice)
             }
@@ -438,6 +454,7 @@ impl Signable {
             Act::VoteOnDecision { choice, open } => {
                 votes(Subject::Decision, open.body.id(), *choice)
             }
+            Act::VoteUnseen { choice, id, .. } => votes(Subject::Decision, *id, *choice),
             Act::Report { stolen } => {
                 each(&|by| Request::Report(Report::new(&self.epoch, *stolen, by.clone()).into()))
             }

@@ -24,7 +24,9 @@ impl Session {
             let what = match &item.act {
                 Act::Report { .. } => "the report",
                 Act::Propose { .. } => "the proposal",
-                Act::VoteOnProposal { .. } | Act::VoteOnDecision { .. } => "a vote",
+                Act::VoteOnProposal { .. }
+                | Act::VoteOnDecision { .. }
+                | Act::VoteUnseen { .. } => "a vote",
                 Act::Found | Act::Open { .. } | Act::Order { .. } => "it",
             };
             (!is_needless)

@@ -232,6 +232,10 @@ impl<A: ArchiveReader> ArchiveReader for Visible<'_, A> {
         self.0.halts(opened_at)
     }
 
+    fn puts_off(&self) -> bool {
+        self.0.puts_off()
+    }
+
     fn confirm_batch(&self, index: LogIndex, hash: u64) -> Result<(), Failure> {
         self.0.confirm_batch(index, hash)
     }

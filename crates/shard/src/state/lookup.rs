@@ -99,6 +99,11 @@ pub trait ArchiveReader {
     fn halts(&self, _opened_at: LogIndex) -> Option<&super::HaltsIn> {
         None
     }
+    /// Whether the entry that was last `busy` is on a shelf for which it is no use to wait. The shelf is then asked for
+    /// it in the background.
+    fn puts_off(&self) -> bool {
+        false
+    }
     /// Fails unless the other replicas have been asked for this entry, and none has a batch with another XXH3.
     fn confirm_batch(&self, _index: LogIndex, _hash: u64) -> Result<(), Failure> {
         Ok(())
@@ -424,7 +429,16 @@ impl Lookup {
         let captured = captured.map_or_else(|| links.epoch(decision.epoch), Ok)?;
         decision.check_seats(&captured).map_err(|why| links.archive.unreadable(why))?;
         if let Request::Certificate { times, .. } = *request {
-            let certificate = Box::new(decision.certificate(&captured, times, links.archive)?);
+            let certificate = match decision.certificate(&captured, times, links.archive) {
+                // That would say that it is never judged.
+                Err(Failure::Refused(Refusal::Interrupted))
+                    if decision.outcome == Outcome::Open =>
+                {
+                    let reason = "the decision is open and takes votes, but its payload or a signature is lost";
+                    return Err(Refusal::OnHold { reason: reason.into() }.into());
+                }
+                collected => Box::new(collected?),
+            };
             let clearance =
                 certificate.clearance(&self.live).map(|it| it.held_if(self.is_revoking));
             let fenced_as = clearance.filter(|it| it.is_fenced(&self.live));

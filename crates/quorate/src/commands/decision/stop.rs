@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use quorate_client::words::list;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Failure, Id, Name, Reference, Refusal, Subject};
-use quorate_session::signing::Signing;
+use quorate_session::signing::{Act, Signable, Signing};
 use quorate_session::verified::IdPrefix;
 
 #[derive(clap::Args)]
@@ -33,17 +33,29 @@ pub async fn run(
     session: &Session,
     Args { committee, id, reference, offline }: Args,
 ) -> Result<()> {
-    let certificate = match reference {
-        Some(reference) => session.find(committee, reference).await?,
+    let (id, found) = match reference {
+        // Only the certificate proves which decision has the reference.
+        Some(reference) => {
+            session.find(committee, reference).await.map(|it| (it.open.body.id(), Ok(it)))?
+        }
         None => {
             let digits = id.context("clap demands an id or a reference")?;
-            session
-                .decision(committee, session.resolve(committee, Subject::Decision, &digits).await?)
-                .await?
+            let id = session.resolve(committee, Subject::Decision, &digits).await?;
+            match session.decision(committee, id).await {
+                Ok(certificate) => (id, Ok(certificate)),
+                Err(why) => {
+                    (id, Err(session.draft_unseen(committee, id, Choice::Withdraw, why).await?))
+                }
+            }
         }
     };
-    let (epoch, opener) = (certificate.epoch.clone(), certificate.open.body.opener);
-    let id = certificate.open.body.id();
+    let (epoch, opener) = match &found {
+        Ok(certificate) => (certificate.epoch.clone(), certificate.open.body.opener),
+        Err(Signable { epoch, act: Act::VoteUnseen { opener, .. }, .. }) => {
+            (epoch.clone(), *opener)
+        }
+        Err(_) => unreachable!("that is what was drafted"),
+    };
     let mut warning = "";
     if offline.signing() == Signing::Now {
         let keys = session.signing_keys()?;
@@ -58,7 +70,12 @@ pub async fn run(
         }
     }
     let stop = async {
-        let mut item = session.draft_vote(certificate, Choice::Withdraw, offline.signing()).await?;
+        let mut item = match found {
+            Ok(certificate) => {
+                session.draft_vote(certificate, Choice::Withdraw, offline.signing()).await?
+            }
+            Err(unseen) => unseen,
+        };
         item.stop = true;
         session.ask_and_send_one(item, warning, &offline).await
     };

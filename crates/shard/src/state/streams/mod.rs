@@ -19,6 +19,7 @@ use super::lookup::Search;
 use super::{Answering, ArchiveReader, LogIndex, Lookup, ShardState, Slot};
 use bytes::Bytes;
 use foldhash::HashMap;
+use inbox::Invited;
 use quorate_protocol::{Answer, Epoch, EpochNumber, Failure, Name, Refusal, Request, Unknown};
 use std::sync::{Arc, Mutex};
 use windows::Windows;
@@ -106,8 +107,11 @@ impl Unfinished {
             Page::Located(page) => page.finish(&mut cache.windows, archive),
             Page::Inbox(page) => page.finish(None, |it: &Decision, captured: &Epoch| {
                 match cache.evidence.open_of(it, captured, archive) {
-                    Err(Failure::Refused(Refusal::Interrupted)) => Ok(None),
-                    open => Ok(Some(inbox::invite(it, captured, open?))),
+                    Err(Failure::Refused(Refusal::Interrupted)) => Ok(Invited::Lost),
+                    Err(Failure::Unknown(_)) if page.may_put_off && archive.puts_off() => {
+                        Ok(Invited::PutOff)
+                    }
+                    open => Ok(inbox::invite(it, captured, open?)),
                 }
             }),
         }

@@ -6,7 +6,7 @@ use crate::script::{Script, signer};
 use quorate_protocol::fleet::{Order, ShelfTerms};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{BacklogQuery, Notice, Owed, Subscription};
-use quorate_protocol::{Choice, NodeId, Refusal, Reply, Request};
+use quorate_protocol::{Choice, Failure, NodeId, Refusal, Reply, Request};
 use quorate_sim::{Backup, Lane, Scenario, Stores};
 use quorate_store::{Disk, Options, Store};
 use std::sync::Arc;
@@ -300,6 +300,19 @@ fn disks_are_freed_after_both_stores_have_lost_everything() {
     assert!(used < 2 * MIB, "open bug Z31: the leader keeps {used} bytes");
 }
 
+/// The retention is shorter than the window, so it drops entries of a pack that stays listed.
+#[test]
+#[should_panic(expected = "open bug Y324: ")]
+fn a_lost_pack_that_the_retention_has_cut_is_not_missed_for_ever() {
+    let (mut script, [leader, ..]) = three_nodes(Some(2000));
+    script.order(leader, Stores::order(0, WINDOW_MS)).unwrap();
+    work(&mut script, leader, 10);
+    script.world.stores.both.iter().for_each(|it| it.lose_packs());
+    script.world.sleep(300_000);
+    let notes = notes(&mut script);
+    assert!(!notes.contains("pack"), "open bug Y324: {notes}");
+}
+
 /// With a decision that is still open, and whose request tight disks have left to the shelf. No cache has it.
 fn shelved_while_open() -> (Script, NodeId, Item) {
     let (mut script, all @ [leader, ..]) = three_nodes(None);
@@ -323,13 +336,13 @@ fn is_invited_to(script: &mut Script, node: NodeId, item: &Item) -> bool {
         let asked = Request::Notices(Subscription { backlogs, ..<_>::default() }.into());
         let Ok(Reply::Notices(page)) = script.world.call(node, asked) else { return false };
         let Some(stretch) = page.backlogs.iter().flatten().next() else { return false };
-        owed = stretch.rest;
+        let put_off = stretch.notices.iter().find(|it| matches!(it.1, Notice::Missed { .. }));
+        owed = put_off.map_or(stretch.rest, |it| it.0);
         stretch.notices.iter().any(|it| matches!(&it.1, Notice::Decision(it) if it.id == item.id))
     })
 }
 
 #[test]
-#[should_panic(expected = "open bug Y372: ")]
 fn a_signer_is_told_of_a_new_decision_while_an_older_one_waits_for_the_stores() {
     let is_told = |are_down| {
         let (mut script, node, _) = shelved_while_open();
@@ -338,11 +351,20 @@ fn a_signer_is_told_of_a_new_decision_while_an_older_one_waits_for_the_stores() 
         is_invited_to(&mut script, node, &new)
     };
     assert!(is_told(false));
-    assert!(is_told(true), "open bug Y372: the older one fails the whole page");
+    assert!(is_told(true), "the older one fails the whole page");
+}
+
+/// Nothing else asks the stores for its entry.
+#[test]
+fn a_decision_that_was_put_off_is_told_once_a_store_is_back() {
+    let (mut script, node, old) = shelved_while_open();
+    script.set_stores_down([true; 2]);
+    assert!(!is_invited_to(&mut script, node, &old));
+    script.set_stores_down([true, false]);
+    assert!(is_invited_to(&mut script, node, &old));
 }
 
 #[test]
-#[should_panic(expected = "open bug Y374: ")]
 fn a_decision_that_can_still_pass_does_not_read_interrupted_once_its_pack_is_lost() {
     let (mut script, node, open) = shelved_while_open();
     script.world.stores.both.iter().for_each(|it| it.lose_packs());
@@ -350,7 +372,9 @@ fn a_decision_that_can_still_pass_does_not_read_interrupted_once_its_pack_is_los
         script.world.sleep(1000);
         script.certify_once(&open) == Err(Refusal::Interrupted.into())
     });
+    let read = script.certify_once(&open);
+    assert!(matches!(read, Err(Failure::Refused(Refusal::OnHold { .. }))), "{read:?}");
     _ = script.insist(node, open.vote(Choice::Approve));
     let has_passed = script.outcome(node, &open) == Ok(Outcome::Approved);
-    assert!(!(is_interrupted && has_passed), "open bug Y374: it read interrupted, and then passed");
+    assert!(!(is_interrupted && has_passed), "it read interrupted, and then passed");
 }
