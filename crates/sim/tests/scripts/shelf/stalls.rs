@@ -300,17 +300,23 @@ fn disks_are_freed_after_both_stores_have_lost_everything() {
     assert!(used < 2 * MIB, "open bug Z31: the leader keeps {used} bytes");
 }
 
-/// The retention is shorter than the window, so it drops entries of a pack that stays listed.
+/// A retention that is shorter than the window drops entries of packs that stay listed. It is then raised, so that
+/// it does not pass those packs either.
 #[test]
 #[should_panic(expected = "open bug Y324: ")]
 fn a_lost_pack_that_the_retention_has_cut_is_not_missed_for_ever() {
-    let (mut script, [leader, ..]) = three_nodes(Some(2000));
-    script.order(leader, Stores::order(0, WINDOW_MS)).unwrap();
-    work(&mut script, leader, 10);
-    script.world.stores.both.iter().for_each(|it| it.lose_packs());
-    script.world.sleep(300_000);
-    let notes = notes(&mut script);
-    assert!(!notes.contains("pack"), "open bug Y324: {notes}");
+    let notes_after = |retention_ms| {
+        let (mut script, [leader, ..]) = three_nodes(Some(retention_ms));
+        script.order(leader, Stores::order(0, 120_000)).unwrap();
+        work(&mut script, leader, 13);
+        let retention = Order::SetRetention { from_version: 1, retention_ms: Some(WEEK_MS) };
+        script.order(leader, retention).unwrap();
+        assert!(script.world.stores.lose_leaves(&script.world, 0, 1) > 0);
+        script.world.sleep(300_000);
+        notes(&mut script)
+    };
+    assert_eq!(notes_after(3_600_000), "");
+    assert_eq!(notes_after(2000), "", "open bug Y324: the pack is not made again");
 }
 
 /// With a decision that is still open, and whose request tight disks have left to the shelf. No cache has it.
