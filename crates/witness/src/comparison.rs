@@ -232,7 +232,9 @@ pub(crate) fn piece(
     let needs_roster = shard == fleet_shard
         && cx.comparison.behind.contains(&to)
         && is_most(cx, cx.fleet.newest().version(), &cx.comparison.agreed)
-        && (!is_contested(cx) || planted!("timelines-an-objector-gets-the-roster"));
+        && (!is_contested(cx)
+            || planted!("timelines-an-objector-gets-the-roster")
+            || planted!("timelines-the-roster-brings-later-records"));
     if needs_roster
         && is_in_doubt(cx, shard)
         && let Some(stamp) = least_with_the_roster(cx, shard)?
@@ -519,7 +521,10 @@ fn take_denials(cx: &mut Context, ask: &Ask, roster: u64, wave: WaveId) -> Optio
 fn missing(cx: &Context) -> Vec<NodeId> {
     let mut spared = cx.fleet.written_off().clone();
     let mut heeds_a_status = None;
-    let needs_an_order = is_contested(cx) && !planted!("timelines-a-status-outweighs-an-objector");
+    let needs_an_order = is_contested(cx)
+        && !planted!("timelines-a-status-outweighs-an-objector")
+        && !planted!("timelines-a-status-spares-the-silent")
+        && !planted!("timelines-an-empty-disk-spares");
     for (&(node, why), _) in cx.comparison.given_up.iter().filter(|it| cx.now < *it.1) {
         let is_spared = match why {
             Sparing::Order => true,
