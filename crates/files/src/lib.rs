@@ -97,7 +97,7 @@ impl Draft {
     /// Returns once the contents and the name would survive a power cut.
     pub fn publish(self) -> Result<()> {
         let publish = || {
-            let file = self.file.into_inner()?;
+            let file = self.file.into_inner().map_err(io::IntoInnerError::into_error)?;
             file.as_file().sync_all()?;
             file.persist(&self.path)?;
             anyhow::Ok(sync_name(&self.path)?)

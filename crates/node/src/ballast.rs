@@ -6,6 +6,7 @@
 //! amount in time, so the first few files are given back only by a node that is starting, one at a time.
 
 use quorate_core::headroom_bytes;
+use quorate_protocol::fleet::Level;
 use quorate_store::{Disk, File};
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -20,6 +21,8 @@ const FOR_STARTS: usize = 4;
 /// Each file holds this part of the headroom.
 const PARTS_OF_HEADROOM: u64 = 8;
 const BLOCK: u64 = 4096;
+/// Release 0.10.0 holds its room in one large file, and would not find it in others if the node went back.
+const LAST_LEVEL_WITH_ONE_FILE: Level = 8;
 
 pub struct Ballast {
     room: Arc<Room>,
@@ -73,6 +76,36 @@ impl Ballast {
         }
     }
 
+    /// Writes a small file outside the stores. The attempt may be made again after a failure.
+    pub fn write(this: Option<&Self>, attempt: impl Fn() -> anyhow::Result<()>) -> io::Result<()> {
+        let attempt = || {
+            attempt().map_err(|error| {
+                let cause = error.chain().find_map(|it| it.downcast_ref::<io::Error>());
+                io::Error::new(
+                    cause.map_or(ErrorKind::Other, io::Error::kind),
+                    format!("{error:#}"),
+                )
+            })
+        };
+        this.map_or_else(attempt, |it| it.room.draw(0, attempt))
+    }
+
+    /// Splits any large file, since another program could take a part of it while it is given back and held again.
+    pub fn split(&self, level: Level) -> Option<Change> {
+        let room = self.room.clone();
+        let is_large = |bytes: &u64| *bytes > 2 * self.room.file_bytes();
+        let first = room.files.try_lock().ok()?.iter().position(is_large)?;
+        (level > LAST_LEVEL_WITH_ONE_FILE).then(|| -> Change {
+            Box::new(move || {
+                let (files, held) = (&mut *room.lock(), room.held_bytes.load(Relaxed));
+                while files.len() > first {
+                    room.release(files);
+                }
+                room.hold_up_to(files, held, 0);
+            })
+        })
+    }
+
     pub fn provide_for(&mut self, checkpoint_bytes: u64) {
         self.checkpoint_bytes = checkpoint_bytes;
     }
@@ -94,7 +127,12 @@ impl Ballast {
         }
         if free < size / 2 && held > 0 && !std::mem::replace(&mut self.has_made_way, true) {
             tracing::warn!(held, "the disk is full, so the node writes into room that it had held");
-            return Some(Box::new(move || _ = room.release(&mut room.lock())));
+            return Some(Box::new(move || {
+                // The last file may be a large one.
+                let (files, held) = (&mut *room.lock(), room.held_bytes.load(Relaxed));
+                room.release(files);
+                room.hold_up_to(files, held.saturating_sub(size), 0);
+            }));
         }
         if free < headroom + size || size == 0 || room.is_unsupported.load(Relaxed) {
             return None;
@@ -334,6 +372,41 @@ mod tests {
         assert_eq!(settle(dir.path(), RESERVE / 64, 0, true), (FOR_STARTS, 0));
         assert_eq!(settle(dir.path(), 0, 0, true), (0, 0));
         assert_eq!(settle(dir.path(), 3 * RESERVE, 0, false), (FOR_STARTS, 4096));
+    }
+
+    /// Y400.
+    #[test]
+    fn the_large_file_of_release_0_10_is_never_given_back_whole_and_is_split_once_there_is_no_way_back()
+     {
+        let upgraded = || {
+            let dir = tempfile::tempdir().unwrap();
+            allocate(&dir.path().join("spare/4"), 4 * MIB).unwrap();
+            dir
+        };
+        assert_eq!(settle(upgraded().path(), 0, 0, false), (0, 4096 - 256));
+        let dir = upgraded();
+        let ballast = Ballast::open(dir.path(), RESERVE);
+        assert!(ballast.split(8).is_none());
+        ballast.split(9).unwrap()();
+        assert!(ballast.split(9).is_none());
+        assert_eq!(*Ballast::open(dir.path(), RESERVE).room.lock(), [MIB / 4; 16]);
+    }
+
+    /// Y401.
+    #[test]
+    fn a_small_file_outside_the_stores_gets_room_too() {
+        let dir = tempfile::tempdir().unwrap();
+        settle(dir.path(), 3 * RESERVE, 0, false);
+        let ballast = Ballast::open(dir.path(), RESERVE);
+        let attempt = || match ballast.room.held_bytes.load(Relaxed) < 4 * MIB {
+            true => Ok(()),
+            false => {
+                Err(anyhow::Error::from(io::Error::from(ErrorKind::StorageFull)).context("owner"))
+            }
+        };
+        assert!(Ballast::write(None, attempt).is_err());
+        Ballast::write(Some(&ballast), attempt).unwrap();
+        assert_eq!(ballast.room.held_bytes.load(Relaxed), 4 * MIB);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 mod keepers;
 mod launches;
-mod level_7;
+pub mod level_7;
 mod lost_states;
 mod old_payers;
 mod past_the_bounds;

@@ -49,6 +49,22 @@ fn a_fleet_starts_again_beside_a_disk_that_is_full_to_the_last_byte() {
     on_small_disks(&treasury("--nodes 3 --shards 4"), script);
 }
 
+/// Y401. A node gives back one file for good when it finds its disk full, and the filler takes that too.
+#[test]
+fn the_end_of_an_upgrade_does_not_end_a_node_whose_disk_is_full() {
+    let script = r#"
+        quorate fleet status --wait 120s
+        until grep -q 'writes into room' net/nodes/0/node.log; do fill 0; sleep 0.2; done
+        sleep 1
+        fill 0
+        pid=$(cat net/nodes/0/node.pid)
+        quorate fleet finish-upgrade -k net/fleet/operator.key -y --timeout 90s
+        until grep -q quorate/9 net/nodes/0/data/owner; do kill -0 $pid; sleep 0.2; done
+        quorate rotation propose treasury --freeze --approve -k alice.key -k bob.key -y --timeout 90s
+    "#;
+    on_small_disks(&crate::executor::level_7::treasury(), script);
+}
+
 #[test]
 fn disks_that_are_full_to_the_last_byte_free_themselves_under_a_retention() {
     fill_until_history_has_gone("");
