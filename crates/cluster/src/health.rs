@@ -214,8 +214,8 @@ impl Health {
         let mut by_shard = BTreeMap::<_, ShardReports>::new();
         for report in all_reports {
             let counts = |shard: ShardId| {
-                let placed = network.shards.get(shard as usize).map_or(&[][..], |it| &it.replicas);
-                nodes.roster.contains(&report.node) || placed.contains(&report.node)
+                is_placed(network, report.node, shard)
+                    || nodes.roster.contains(&report.node) && !is_phantom(network, report, shard)
             };
             for replica in report.replicas.iter().filter(|it| counts(it.shard)) {
                 by_shard.entry(replica.shard).or_default().replicas.push((report.node, replica));
@@ -286,7 +286,8 @@ impl Health {
         }
         // Others also wait for a replica that they have yet to hear. It names itself only for its disk.
         let awaits_its_disk = |node: &NodeReport| {
-            node.blank && node.replicas.iter().any(|it| it.waiting_for.contains(&node.node))
+            let mut real = node.replicas.iter().filter(|it| !is_phantom(network, node, it.shard));
+            node.blank && real.any(|it| it.waiting_for.contains(&node.node))
         };
         for report in all_reports.iter().filter(|it| awaits_its_disk(it)) {
             lacks_disks = true;
@@ -465,6 +466,18 @@ impl Health {
         let moving = self.shards.iter().find(|shard| shard.moving);
         moving.map_or(Ok(()), |it| Err(format!("shard {} is still moving", it.shard)))
     }
+}
+
+fn is_placed(network: &NetworkView, node: NodeId, shard: ShardId) -> bool {
+    network.shards.get(shard as usize).is_some_and(|it| it.replicas.contains(&node))
+}
+
+/// A node on an empty disk opens the replicas that it had at the founding, until it learns that those shards have moved.
+fn is_phantom(network: &NetworkView, report: &NodeReport, shard: ShardId) -> bool {
+    let is_empty = |it: &ReplicaReport| it.shard == shard && !it.sure && it.applied == 0;
+    !report.witness_sure
+        && !is_placed(network, report.node, shard)
+        && report.replicas.iter().any(is_empty)
 }
 
 /// A shard in the middle of a move shows its old and its new replicas, and is not healthy anyway.

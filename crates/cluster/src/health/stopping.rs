@@ -15,6 +15,8 @@ pub enum Obstacle {
     FewWitnesses,
     /// No node would be left whose certificate clients accept.
     NoCertificate,
+    /// It was removed, but some shard has yet to leave it, and would wait for it after a power cut.
+    StillNeeded,
     /// The shard does not serve as it is.
     NotServing { shard: ShardId },
     /// It might be left without a majority of sure replicas.
@@ -41,8 +43,11 @@ impl Health {
         let is_refused = |node: &NodeId| self.bad_certificate.contains(node);
         let mut left = self.roster.iter().filter(|it| self.witnesses.counts(**it) && stays(**it));
         let shuts_out = !nodes.iter().all(is_refused) && left.all(is_refused);
+        let witnessing = self.still_witnessing.iter().filter(|_| !self.healthy);
+        let mut needed = self.shards.iter().flat_map(|it| &it.leaving).chain(witnessing);
         let fleet = are_few
             .then_some(Obstacle::FewWitnesses)
+            .or(needed.any(|it| nodes.contains(it)).then_some(Obstacle::StillNeeded))
             .or(shuts_out.then_some(Obstacle::NoCertificate));
         let holds =
             |it: &&ShardHealth| it.replicas.iter().chain(&it.unplaced).any(|it| nodes.contains(it));

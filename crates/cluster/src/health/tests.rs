@@ -273,6 +273,36 @@ fn removed_nodes_may_not_stop_while_their_roster_needs_them_for_its_majority() {
     assert_eq!(health.obstacles_to_stopping(&[3, 4], false), [Obstacle::FewWitnesses]);
 }
 
+/// Y403. Node 3 was a founding replica, beside node 7 which has long been removed.
+#[test]
+fn an_empty_node_has_no_say_about_a_shard_that_has_left_it() {
+    let health = health_after(|it| {
+        it.network.next_node = 8;
+        for report in &mut it.reports {
+            report.witness_sure = false;
+            report.replicas.iter_mut().for_each(|it| (it.leads, it.sure) = (false, false));
+        }
+        let phantom = ReplicaReport { waiting_for: vec![3, 7], ..ReplicaReport::default() };
+        (it.reports[3].blank, it.reports[3].replicas) = (true, vec![phantom]);
+        it.down = vec![it.reports.pop().unwrap().node];
+    });
+    assert_eq!((&health.shards[0].waiting_for[..], health.lacks_disks), (&[4][..], false));
+}
+
+/// Y402.
+#[test]
+fn a_removed_node_may_not_stop_while_a_shard_needs_it() {
+    let witnessing = health_after(|it| {
+        add_older_roster(it);
+        it.reports[0].replicas[0].roster_version = 0;
+    });
+    assert_eq!(witnessing.obstacles_to_stopping(&[5, 7], false), [Obstacle::StillNeeded]);
+    let health = health_after(|it| it.network.shards[0].replicas.push(5));
+    assert_eq!(health.obstacles_to_stopping(&[5], false), [Obstacle::StillNeeded]);
+    assert_eq!(health.obstacles_to_stopping(&[4], false), []);
+    assert_eq!(health_after(|_| ()).obstacles_to_stopping(&[5], true), []);
+}
+
 #[test]
 fn removed_nodes_are_needed_until_every_replica_has_synced_the_change_of_roster() {
     let health = health_after(|it| it.reports[2].replicas[0].roster_version = 0);

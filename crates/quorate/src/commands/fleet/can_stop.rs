@@ -76,6 +76,10 @@ fn describe(Verdict { nodes, can_stop, obstacles }: &Verdict, wipe: bool) -> Str
                 text += "  rotations would stop, without a majority of the fleet, or of an older roster that still witnesses a shard\n";
                 continue;
             }
+            Obstacle::StillNeeded => {
+                text += "  a shard still needs a removed node, and would wait for it after a power cut\n";
+                continue;
+            }
             Obstacle::NoCertificate => {
                 text += "  no node would be left whose TLS certificate is valid\n";
                 continue;
