@@ -64,7 +64,9 @@ impl Health {
         let minority = greatest_minority(replicas.len().min(self.replicas as usize));
         let among = |nodes: &[NodeId]| replicas.iter().filter(|node| nodes.contains(node)).count();
         let voteless = [nodes, &it.missing, &it.leaving, &it.unsure, &it.unheard].concat();
-        let copyless = among(&[&voteless[..], &it.copying, &self.damaged].concat());
+        // A replaced disk counts as lost until its node has caught up with every shard.
+        let lost = if loses_disks { &self.blank[..] } else { &[] };
+        let copyless = among(&[&voteless[..], &it.copying, &self.damaged, lost].concat());
         if it.state != ShardState::Serving {
             Some(Obstacle::NotServing { shard })
         } else if among(&voteless) > minority || it.unplaced.iter().any(|it| nodes.contains(it)) {

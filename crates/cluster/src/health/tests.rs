@@ -289,6 +289,15 @@ fn an_empty_node_has_no_say_about_a_shard_that_has_left_it() {
     assert_eq!((&health.shards[0].waiting_for[..], health.lacks_disks), (&[4][..], false));
 }
 
+/// Y404.
+#[test]
+fn no_second_disk_may_go_while_a_refilled_one_still_counts_as_empty() {
+    let health = health_after(|it| it.reports[2].blank = true);
+    assert_eq!(health.obstacles_to_stopping(&[1], true), [Obstacle::FewCopies { shard: 0 }]);
+    assert_eq!(health.obstacles_to_stopping(&[1], false), []);
+    assert_eq!(health.obstacles_to_stopping(&[2], true), []);
+}
+
 /// Y402.
 #[test]
 fn a_removed_node_may_not_stop_while_a_shard_needs_it() {
