@@ -15,6 +15,7 @@ from .cluster import Cluster, Shape
 from .committee import Committee
 from .faults import Fault as Script
 from .faults import name_of
+from .grpc_loop import Loop
 from .load import Load
 from .outside import Given, GivenCluster
 from .proxy import Network
@@ -50,8 +51,8 @@ def run_alone(
         await run(binary, shape, plan, seed, out, given)
 
     out.mkdir()
-    with suppress(asyncio.CancelledError):
-        asyncio.run(main())
+    with suppress(asyncio.CancelledError), asyncio.Runner(loop_factory=Loop) as runner:
+        runner.run(main())
 
 
 async def run(
