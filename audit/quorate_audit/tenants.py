@@ -46,9 +46,10 @@ class _Tenant:
     def read(self) -> Request:
         return self._request("epoch", "", None)
 
-    def history(self) -> Request:
+    def feed(self) -> Request:
         """A read that no removal needs, so no connection may make it past the quota."""
-        return self._request("history", "", {"limit": 1})
+        shard = wire.shard_of(self.name, len(self._stage.placement))
+        return self._request("outcomes", "", {"shard": shard, "committee": self.name})
 
     def open(self, opener: str) -> Request:
         signed = self._keys.open(self._epoch, opener, self._generation, window_ms=LONG_LIFE_MS)
@@ -183,9 +184,9 @@ async def exceed_quotas(stage: Stage) -> None:
     await asyncio.sleep(1.5)
     tenant, sent = tenants[0], list[asyncio.Task[Call]]()
     for tick in range(12 * REQUESTS_PER_S):
-        sent.append(client.spawn(client.attempt(tenant.history(), crowded)))
+        sent.append(client.spawn(client.attempt(tenant.feed(), crowded)))
         if tick % 20 == 0:
-            sent.append(client.spawn(client.attempt(tenant.history(), calm)))
+            sent.append(client.spawn(client.attempt(tenant.feed(), calm)))
             removal = tenant.removal(*tenant.members[:2])
             sent.append(client.spawn(client.attempt(removal, crowded)))
         await asyncio.sleep(0.25 / REQUESTS_PER_S)

@@ -14,7 +14,7 @@ def calls(history: History, credential: str, kind: str, refusal: str | None = No
 
 
 def metered_reads(history: History, refusal: str | None = None) -> list[Call]:
-    kinds = ("epoch", "history")
+    kinds = ("epoch", "history", "outcomes")
     return [call for kind in kinds for call in calls(history, "metered", kind, refusal)]
 
 
