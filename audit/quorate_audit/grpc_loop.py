@@ -9,13 +9,14 @@ import asyncio
 import socket
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, TypeVarTuple
 
 MOST_BYTES = 1 << 16
+Args = TypeVarTuple("Args")
 
 
 class Loop(asyncio.SelectorEventLoop):
-    def add_reader(self, fd: Any, callback: Callable[..., Any], *args: Any) -> None:  # noqa: ANN401
+    def add_reader(self, fd: Any, callback: Callable[[*Args], object], *args: *Args) -> None:  # noqa: ANN401
         """Only gRPC calls this. Its callback handles every finished operation, and takes a byte."""
 
         def take_all_bytes() -> None:
