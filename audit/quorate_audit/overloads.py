@@ -11,6 +11,8 @@ from .stage import Stage
 
 FLOOD = Path(__file__).with_name("flood.toml")
 FLOOD_S = 15
+SCALES = (1, 3)
+"""A fast core that nothing else uses can carry the first."""
 OPENS_PER_S = 60
 LIVES_MS = (2000, 8000, 12_000)
 """An overloaded node turns away what has under six seconds to live."""
@@ -27,10 +29,22 @@ async def kill_under_overload(stage: Stage) -> None:
 
 
 async def _overload(stage: Stage, kills: bool) -> None:
+    start = now()
+    for scale in SCALES:
+        async with stage.noting_restarts():
+            has_shed = await _flood(stage, kills, scale)
+            await stage.recovery()
+        if has_shed:
+            break
+    stage.recorder.add(Wait("some opens are not admitted", start, now(), happened=has_shed))
+
+
+async def _flood(stage: Stage, kills: bool, scale: int) -> bool:
+    """Returns whether some open was turned away."""
     cores, start = os.sched_getaffinity(0), now()
-    prefix = stage.new_name("flood-", None)
+    options = "--shed", "--scale", scale, "--prefix", stage.new_name("flood-", None)
     stage.cluster.confine({stage.rng.choice(sorted(cores))})
-    bench = asyncio.create_task(stage.cluster.bench(FLOOD, "--shed", "--prefix", prefix))
+    bench = asyncio.create_task(stage.cluster.bench(FLOOD, *options))
     try:
         offers, victims = [], []
         for count in range(FLOOD_S * OPENS_PER_S):
@@ -46,8 +60,8 @@ async def _overload(stage: Stage, kills: bool) -> None:
     finally:
         bench.cancel()
     shed = await stage.expect("what was taken ends", asyncio.gather(*offers))
-    stage.recorder.add(Wait("some opens are not admitted", start, now(), happened=any(shed)))
     stage.recorder.add(Overload(start, now()))
+    return any(shed)
 
 
 async def _offer_once(stage: Stage, committee: Committee) -> bool:
