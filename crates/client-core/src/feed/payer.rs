@@ -267,8 +267,11 @@ impl Payer {
             place.bookmark = bookmark;
             match clearance {
                 None => page.certificates.push(certificate),
+                // After a loss it is owed, and so is read again before anybody pays it.
                 Some(Clearance::Clear)
-                    if waits.contains_key(&name) && !place.owed.contains_key(&name) =>
+                    if !has_lost
+                        && waits.contains_key(&name)
+                        && !place.owed.contains_key(&name) =>
                 {
                     page.certificates.push(certificate)
                 }

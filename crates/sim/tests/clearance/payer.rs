@@ -374,6 +374,37 @@ fn a_payer_pays_nothing_that_a_resumed_fleet_has_lost() {
     assert!(matches!(result, Err(Error::Gap { cause: GapCause::Loss, .. })), "{result:?}");
 }
 
+/// Y410. It is told of the loss, and must not be handed what it had read before.
+#[test]
+fn nor_does_one_that_allows_gaps() {
+    let (network, all) = (Network::new(0, true), [0, 1, 2]);
+    let memories = all.map(|id| network.story.borrow().script.world.snapshot(id));
+    let ids = [(); 3].map(|()| network.story.borrow_mut().decide(1, 2).open.body.id());
+    let mut program = Program::start(&network, None);
+    let options = FeedOptions::new(program.query.selection.clone());
+    let limits = PayerOptions { approvals_per_page: 1, allow_gaps: true };
+    program.payer = Payer::new(&options, BTreeMap::new(), program.committees.clone(), limits);
+    let mut step = |nth: u64| {
+        let polled =
+            std::pin::pin!(program.step(1000 * nth)).poll(&mut Context::from_waker(Waker::noop()));
+        let Poll::Ready(result) = polled else { panic!("a calm network answers at once") };
+        result.unwrap().filter(|it| !it.is_empty())
+    };
+    assert_eq!((0..8).find_map(&mut step).unwrap(), ids[..1]);
+
+    let mut story = network.story.borrow_mut();
+    let world = &mut story.script.world;
+    (0..).zip(&memories).for_each(|(id, it)| world.restore(id, it));
+    world.drop_frames();
+    // Until then, a lost decision might still be opened.
+    world.sleep(700_000);
+    let later = story.decide(1, 2).open.body.id();
+    drop(story);
+    network.stalled_ms.update(|it| it + 10_000);
+    assert_eq!(Vec::from_iter((8..40).filter_map(step).flatten()), [later]);
+    assert!(program.payer.places()[&0].owed.is_empty());
+}
+
 #[test]
 #[should_panic(expected = "open bug Y111: ")]
 fn nor_does_one_on_a_slow_link_two_seconds_later() {
