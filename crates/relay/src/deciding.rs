@@ -4,12 +4,13 @@ use crate::lane::Lane;
 use crate::offering::{Offers, offers};
 use crate::relay::{Event, Pace};
 use crate::sending::Books;
+use crate::stops::is_gone;
 use anyhow::Result;
 use futures_util::future::join_all;
 use quorate_gate_api::{Fate, MAX_BATCH, Offer, Owed, Verdict};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Outcome, Tally};
-use quorate_protocol::{Choice, Failure, Id, Name, Reference, Topic, Vote};
+use quorate_protocol::{Choice, Failure, Id, Name, Reference, Refusal, Topic, Vote};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -222,16 +223,20 @@ impl Decider {
         let (mut certificates, mut outcome, now) = (Vec::new(), Ok(()), Instant::now());
         for (&id, answer) in ids.iter().zip(fetched) {
             let tracked = self.tracked.get_mut(&id).expect("only what is tracked is due");
-            (tracked.queued, tracked.is_lost) = (now, matches!(answer, Err(Failure::Refused(_))));
+            // An open decision's lost certificate reads `on_hold`.
+            let is_lost = |why: &Failure| {
+                is_gone(why) || matches!(why, Failure::Refused(Refusal::OnHold { .. }))
+            };
+            (tracked.queued, tracked.is_lost) = (now, answer.as_ref().is_err_and(is_lost));
             match answer {
                 Ok(certificate) => {
                     tracked.reference.clone_from(&certificate.open.body.reference);
                     certificates.push(certificate);
                 }
-                Err(Failure::Refused(why)) => {
+                Err(why) if is_lost(&why) => {
                     self.hold(id, format!("its certificate cannot be read: {why}"), HOPELESS)
                 }
-                Err(unknown) => outcome = Err(unknown.into()),
+                Err(why) => outcome = Err(why.into()),
             }
         }
         (certificates, outcome)

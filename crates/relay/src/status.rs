@@ -15,7 +15,7 @@ use quorate_crypto::Hash;
 use quorate_gate_api::{Fate, Request, Verdict, Voucher};
 use quorate_policy::Policy;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Epoch, Failure, Name, Reference};
+use quorate_protocol::{Epoch, Failure, Name, Reference, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::fmt;
@@ -306,6 +306,14 @@ impl Relay {
         let courier = Courier::new(self.clone(), vault);
         let standing = courier.standing().await?;
         let view = match self.client.referenced(vault, reference.clone()).await {
+            // These say nothing of the reference.
+            Err(
+                why @ Failure::Refused(
+                    Refusal::Unauthenticated { .. }
+                    | Refusal::Forbidden { .. }
+                    | Refusal::LimitReached { .. },
+                ),
+            ) => return Err(why.into()),
             Err(Failure::Refused(why)) => {
                 // The fleet may have lost the decision, and the gate its payment.
                 let is_doubted = standing.birth.replaces;

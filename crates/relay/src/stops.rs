@@ -10,7 +10,7 @@ use crate::relay::Event;
 use anyhow::{Result, bail};
 use quorate_gate_api::{Birth, Fate, Request, Verdict};
 use quorate_protocol::dating::Dating;
-use quorate_protocol::reply::{DecisionView, Outcome};
+use quorate_protocol::reply::{DecisionView, GapCause, Outcome};
 use quorate_protocol::{Failure, GenerationId, Id, MAX_PAGE, Millis, Topic};
 use std::collections::BTreeSet;
 
@@ -43,7 +43,7 @@ impl Search {
             for id in &self.open - &BTreeSet::from_iter(pending.iter().map(|it| it.id)) {
                 match client.decision(vault, id).await {
                     Ok(view) if view.tally.outcome == Outcome::Open => continue,
-                    Err(Failure::Refused(_)) => {}
+                    Err(why) if is_gone(&why) => {}
                     view => show(lane, &view?).await?,
                 }
                 self.open.remove(&id);
@@ -82,6 +82,11 @@ impl Search {
     }
 }
 
+/// Whether what was read is past the retention, or lost. Any other refusal may pass, such as one of the token.
+pub(crate) fn is_gone(why: &Failure) -> bool {
+    GapCause::behind(why).is_some()
+}
+
 /// A stop after a restart of the shard reads `interrupted`.
 async fn show(lane: &Lane, view: &DecisionView) -> Result<()> {
     let (relay, vault, id) = (&lane.relay, view.committee, view.id);
@@ -91,8 +96,7 @@ async fn show(lane: &Lane, view: &DecisionView) -> Result<()> {
         return Ok(());
     }
     let certificate = match relay.client.certificate(vault, id).await {
-        // Its signatures are past the retention, or lost.
-        Err(Failure::Refused(_)) => return Ok(()),
+        Err(why) if is_gone(&why) => return Ok(()),
         found => found?,
     };
     match lane.courier.act(vec![(certificate, None)], Vec::new()).await?.pop() {

@@ -2,6 +2,8 @@
 
 mod alerts;
 mod audits;
+#[path = "../users/new_values/relay.rs"]
+mod balancer;
 #[path = "../desk/mod.rs"]
 mod desk;
 mod faults;

@@ -1,13 +1,17 @@
 //! The gate or the Ethereum node changes under a relay, between two of its steps.
 
+use crate::balancer::serve_relay;
 use crate::rig::{ETH, Rig, until, with_tools};
 use futures_util::future::BoxFuture;
+use quorate_api::Wire;
+use quorate_api::pb::{self, reply::Kind, response::Answer};
 use quorate_gate_api::{Fate, Reply, Request, Standing};
-use quorate_protocol::Choice;
+use quorate_protocol::{Choice, Refusal};
 use quorate_relay::GateSocket;
 use quorate_relay::ethereum::{Ethereum, Node, Trouble};
 use quorate_relay::status::State;
 use serde_json::{Value, json};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::runtime::Runtime;
 
@@ -79,6 +83,29 @@ fn a_relay_is_healthy_only_once_the_gate_has_the_stops_from_its_restart() {
     rig.vote("stopped", Choice::Withdraw);
     rig.start_gate();
     rig.await_line("relay", "v0 is served again");
+    until("health", || health(&rig));
+    assert!(matches!(sealed(&rig, "stopped"), Some(Fate::Never { .. })));
+}
+
+/// Y411. So it goes while the nodes' credentials are being changed.
+#[test]
+fn a_stop_whose_certificate_is_forbidden_for_a_while_is_not_passed_over() {
+    static FORBIDS: AtomicBool = AtomicBool::new(true);
+    let forbid = |response: &mut pb::Response| {
+        let Some(Answer::Reply(reply)) = &response.answer else { return };
+        if matches!(reply.kind, Some(Kind::Certificate(_))) && FORBIDS.load(SeqCst) {
+            let refusal = Refusal::Forbidden { reason: "not just now".into() };
+            response.answer = Some(Answer::Refused(refusal.to_wire()))
+        }
+    };
+    let mut rig = Rig::new(1, "");
+    rig.open_all("slow", [(0, "stopped".into(), "1 ETH")]);
+    rig.vote("stopped", Choice::Withdraw);
+    let _balancer = serve_relay(&rig.desk, "relayed.toml", |_| true, forbid);
+    rig.start_relay("-c relayed.toml");
+    rig.await_line("relay", "not just now");
+    assert!(health(&rig).is_err());
+    FORBIDS.store(false, SeqCst);
     until("health", || health(&rig));
     assert!(matches!(sealed(&rig, "stopped"), Some(Fate::Never { .. })));
 }
