@@ -60,3 +60,8 @@ Each fleet of versions 1 to 5 has 8 open decisions and 8 open proposals, and fro
 `v7-fleet`, `v7-users` and `v7-restored` tell the same stories. The fleet adds approvals that are held by a vetoed revocation, and by the removal of a reported key.
 Our first fleet was at level 6 by mistake, since a bare core begins at the oldest level. Only the test of those holds showed that. The example now orders the newest level first.
 Not in any fixture of version 7: an abandoned timeline, a checkpoint that was taken while proving was open, and a log that changes its level in the middle of its items.
+
+## Version 9
+
+`v9-fleet` and `v9-users` tell the stories of version 8. The fleet adds retries that met a withdrawal, in memory and in the archive, and the gate has its key as a member in its token.
+Not in any fixture of version 9: a log that begins after a checkpoint with no state, a gate's record that has replaced a lost one, and an export with a failed transfer.

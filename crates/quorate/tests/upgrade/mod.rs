@@ -6,9 +6,9 @@
 //! version 3 references, version 4 the hold on them, and version 5 the last events. In version 6 the
 //! rebuilds kept a survivor's log, a node was drained and revived, and committees have rules and reports.
 //! Version 7 adds unfinished revocations. Version 8 adds seals, holds as records, policies, stoppers, reasons,
-//! and a time with leading zones and an excused node.
+//! and a time with leading zones and an excused node. Version 9 adds leases ahead, and retries that met a withdrawal.
 //!
-//! `examples/fleet_fixture.rs` made versions 2 to 5 on releases 0.2.0 to 0.5.0, and 6 to 8 on 0.8.0 to 0.10.0.
+//! `examples/fleet_fixture.rs` made versions 2 to 5 on releases 0.2.0 to 0.5.0, and 6 to 9 on 0.8.0 to 0.11.0.
 //! Version 1 is by the same program as it stood at commit 573e66b, in `fixtures/v1-fleet/made-by.rs`, on release 0.1.0.
 
 mod fleet;
@@ -31,7 +31,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use std::sync::Arc;
 
-const VERSIONS: [u32; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
+const VERSIONS: [u32; 9] = [1, 2, 3, 4, 5, 6, 7, 8, 9];
 
 /// What has become of the items that were open when the fixture was made.
 #[derive(Clone, Copy, PartialEq)]
@@ -421,7 +421,7 @@ fn every_disk_in_turn_is_wiped_and_refilled_from_the_others() {
 /// The others on the rebuilt shards have rotated or were founded since, some before the last restart.
 #[test]
 fn references_stay_held_for_just_those_committees_that_were_held() {
-    for mut fleet in [4, 5, 6, 7, 8].map(Fleet::unpack) {
+    for mut fleet in [4, 5, 6, 7, 8, 9].map(Fleet::unpack) {
         let held = fleet.recorded.held.clone();
         let others = fleet.recorded.committees.iter().map(|it| parse(&it["name"]));
         let all = Vec::from_iter(others.chain(held.clone()));

@@ -31,7 +31,7 @@ impl Fleet {
 
 #[test]
 fn the_votes_of_a_passkey_and_a_wallet_still_count_for_their_clause() {
-    [6, 7, 8].map(Fleet::unpack).into_iter().for_each(check_clauses);
+    [6, 7, 8, 9].map(Fleet::unpack).into_iter().for_each(check_clauses);
 }
 
 fn check_clauses(mut fleet: Fleet) {
@@ -55,7 +55,7 @@ fn check_clauses(mut fleet: Fleet) {
 
 #[test]
 fn a_thaw_must_still_settle_each_report() {
-    [6, 7, 8].map(Fleet::unpack).into_iter().for_each(check_thaws);
+    [6, 7, 8, 9].map(Fleet::unpack).into_iter().for_each(check_thaws);
 }
 
 fn check_thaws(mut fleet: Fleet) {
@@ -80,13 +80,20 @@ fn check_thaws(mut fleet: Fleet) {
 
 #[test]
 fn a_stopped_decision_still_keeps_its_reference_and_a_rejected_one_frees_it() {
-    let mut fleet = Fleet::unpack(8);
+    check_references(8, &[("stopped", true), ("rejected", false)]);
+    check_references(9, &[("stopped", true), ("rejected", false), ("withdrawn", true)]);
+}
+
+/// Each first decision had its reference as its payload.
+fn check_references(version: u32, references: &[(&str, bool)]) {
+    let mut fleet = Fleet::unpack(version);
     fleet.restart_all();
     assert_eq!(fleet.recorded.paying.len(), 2);
     for recorded in &fleet.recorded.clone().paying {
-        for (reference, is_kept) in [("stopped", true), ("rejected", false)] {
+        for &(reference, is_kept) in references {
             let (open, _) = fleet.opening(parse(&recorded["name"]));
-            let open = Open { reference: reference.parse().ok(), ..open };
+            let payload = quorate_protocol::Payload(reference.to_owned().into());
+            let open = Open { reference: reference.parse().ok(), payload, ..open };
             let (id, committee, reference) =
                 (open.id(), open.committee, reference.parse().unwrap());
             let alice = key_of("alice", Algorithm::Ed25519);

@@ -1,5 +1,5 @@
-//! The files that users of releases 0.8.0 to 0.10.0 keep: a plan, an export, chosen pins, an executor's state,
-//! a watch that owes a report's alarm, and a backup. The last of them also has a shelf.
+//! The files that users of releases 0.8.0 to 0.11.0 keep: a plan, an export, chosen pins, an executor's state,
+//! a watch that owes a report's alarm, and a backup. From 0.10.0 they also have a shelf.
 
 use crate::desk::Desk;
 use crate::restored::{restore, time};
@@ -9,7 +9,7 @@ use quorate_protocol::proof::Chain;
 use quorate_protocol::{Reply, Request};
 use serde_json::Value;
 
-const VERSIONS: [u32; 3] = [6, 7, 8];
+const VERSIONS: [u32; 4] = [6, 7, 8, 9];
 
 fn unpack(version: u32) -> Desk {
     let desk = Desk::new();
@@ -35,15 +35,16 @@ fn check_directory(version: u32) {
 
 #[test]
 fn its_export_gives_the_same_spreadsheet_and_its_plan_the_same_geneses() {
-    VERSIONS.map(unpack).into_iter().for_each(check_export_and_plan);
+    VERSIONS.into_iter().for_each(check_export_and_plan);
 }
 
-fn check_export_and_plan(desk: Desk) {
+fn check_export_and_plan(version: u32) {
+    let desk = unpack(version);
     desk.ok("quorate verify -c cluster.toml audit.jsonl --allow-unlisted --csv again.csv");
     // Release 0.10.0 exported a payment's transaction whether or not that was ever mined.
     let mined = regex::Regex::new("nonce [0-9]+ of 0x[0-9a-fA-F]{40}").unwrap();
-    let expected =
-        mined.replace_all(&desk.read("audit.csv"), "$0, NOT KNOWN TO BE FINAL").into_owned();
+    let words = if version < 9 { "$0, NOT KNOWN TO BE FINAL" } else { "$0" };
+    let expected = mined.replace_all(&desk.read("audit.csv"), words).into_owned();
     assert_eq!(desk.read("again.csv"), expected);
     desk.ok("QUORATE_HOME=new quorate committee pin plan.json -c cluster.toml --yes");
     for home in ["home", "new"] {
@@ -77,7 +78,10 @@ fn check_executor_and_watch(desk: Desk) {
 
 #[test]
 fn the_packs_on_its_shelf_still_give_each_certificate() {
-    let desk = unpack(8);
+    [8, 9].map(unpack).into_iter().for_each(check_shelf);
+}
+
+fn check_shelf(desk: Desk) {
     desk.ok("quorate fleet shelf verify --backup backup --shelf shelf.toml");
     let quorate = restore(&desk);
     desk.ok(&format!("{quorate} audit export treasury vault hot --allow-gaps --out again.jsonl"));

@@ -4,16 +4,21 @@ use crate::desk::Desk;
 use crate::rig::{ETH, GATES_KEY, Rig, as_tokens_user, await_line, start, until, with_tools};
 use serde_json::Value;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v8-users/files.tar.xz");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const QUORATE: &str = "QUORATE_HOME=home QUORATE_CLUSTER=net/cluster.toml quorate";
 
-fn upgraded() -> Desk {
+fn restored(version: u32) -> Desk {
     let desk = Desk::new();
-    desk.ok(&format!("tar xJf '{FIXTURE}' --no-same-owner"));
+    desk.ok(&format!("tar xJf '{FIXTURES}/v{version}-users/files.tar.xz' --no-same-owner"));
     desk.ok("echo \"directories.tokendir = $PWD/tokens\" > softhsm2.conf");
     desk.ok("quorate cluster restore --from backup --dir net --shelf $PWD/shelf.toml");
     desk.ok("quorate cluster up --dir net");
     desk.json(&format!("{QUORATE} fleet close-proving -k operator.key --timeout 60s"));
+    desk
+}
+
+fn upgraded() -> Desk {
+    let desk = restored(8);
     desk.exits(1, &with_tools("quorate-gate run"), "delete `keys`");
     desk.ok(&with_tools("sed -i /^keys/d gate.toml && quorate-gate key > new.pub"));
     assert!(desk.ok(&with_tools("quorate-gate accounts")).starts_with("hot 0x"));
@@ -63,6 +68,23 @@ fn the_gate_still_vouches_for_what_it_paid_and_for_what_was_stopped() {
         let (code, said) = desk.run(&format!("{QUORATE} payment hot late --relay {relay}"));
         (code == 8 && said.contains("bob stopped it")).then_some(()).ok_or(said)
     });
+}
+
+#[test]
+fn the_gate_of_version_9_still_has_its_key_and_its_vouchers() {
+    let desk = restored(9);
+    assert_eq!(desk.ok(&with_tools("quorate-gate key")), desk.read("gate.pub"));
+    let (relay, _programs) = serve(&desk);
+    let recorded: Value = desk.read("payment.json").parse().unwrap();
+    let transaction = recorded["voucher"]["transaction"]["hash"].as_str().unwrap();
+    for (reference, words) in [("paid", transaction), ("stopped", "bob stopped it")] {
+        until(words, || {
+            let (_, said) =
+                desk.run(&format!("{QUORATE} payment hot {reference} --relay {relay} --json"));
+            let has_key = said.contains(desk.read("gate.pub").trim());
+            (said.contains(words) && has_key).then_some(()).ok_or(said)
+        });
+    }
 }
 
 /// Y440. The lost record may have paid that reference.
