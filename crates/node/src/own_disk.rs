@@ -152,11 +152,15 @@ pub fn examine(known: &KnownPeers, dir: &Path) -> Result<Found> {
 /// counts only if the list leaves room for a disk with such data. It does not if it names the directory `dir`, or
 /// if it names none that could count. The caller must have checked that `dir` has no such data.
 pub fn listed_level(known: &KnownPeers, dir: &Path) -> Result<Level> {
-    let Some(token) = known.disk.token.as_ref().filter(|_| known.data_format < OLDEST_LEVEL) else {
+    if known.data_format >= OLDEST_LEVEL {
         return Ok(known.data_format);
+    }
+    let has_no_other_disk = match &known.disk.token {
+        Some(token) => {
+            token.0 == FORGOTTEN || examine(known, dir)?.is_named_by(&known.disk.listed())
+        }
+        None => known.disk.is_successor || known.disk.is_blank,
     };
-    let has_no_other_disk =
-        token.0 == FORGOTTEN || examine(known, dir)?.is_named_by(&known.disk.listed());
     Ok(if has_no_other_disk { 0 } else { known.data_format })
 }
 

@@ -321,3 +321,16 @@ fn no_node_starts_on_data_from_before_a_later_release_ran_it() {
     let refusal = home.try_start("disk", &mut home.known(), &home.list()).err().unwrap();
     assert!(refusal.to_string().contains("restore a backup"), "{refusal}");
 }
+
+/// Y444. Release 0.9.0 notes level 6 until it meets its fleet, and a successor has no other disk that could hold such data.
+#[test]
+fn a_successor_that_never_met_its_fleet_needs_no_migration() {
+    let home = Home::new();
+    let mut known = home.known();
+    known.data_format = 6;
+    assert_eq!(listed_level(&known, &home.at("disk")).unwrap(), 6);
+    for note in [Note::of_successor(), Note { is_blank: true, ..Note::default() }] {
+        known.disk = note;
+        assert_eq!(listed_level(&known, &home.at("disk")).unwrap(), 0);
+    }
+}
