@@ -21,6 +21,9 @@ pub struct Settlement {
     /// Unless it is final, the next export asks about it again.
     #[serde(rename = "final")]
     pub is_final: bool,
+    /// That transaction has moved nothing.
+    #[serde(rename = "failed", default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_failed: bool,
 }
 
 /// All that is vouched for one reference.
@@ -30,6 +33,8 @@ pub struct Vouched {
     pub candidates: Vec<Landing>,
     named: Option<Landing>,
     is_settled: bool,
+    /// The relay says that its final transaction has moved nothing.
+    pub has_failed: bool,
 }
 
 impl Vouched {
@@ -96,11 +101,13 @@ impl Ledger {
 
     /// Takes the relay's word, if it names a transaction that is vouched for. The files may come in any order, so
     /// nothing replaces a final word.
-    pub fn settle(&mut self, Settlement { reference, transaction, is_final }: &Settlement) {
+    pub fn settle(&mut self, word: &Settlement) {
+        let Settlement { reference, transaction, is_final, has_failed } = word;
         if let Some(known) = self.0.get_mut(reference).filter(|it| !it.is_settled)
             && let Some(named) = known.candidates.iter().find(|it| Some(it.hash) == *transaction)
         {
             (known.named, known.is_settled) = (Some(*named), *is_final);
+            known.has_failed = *is_final && *has_failed;
         }
     }
 

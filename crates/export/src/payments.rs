@@ -34,6 +34,8 @@ pub struct Answer {
     pub transaction: Option<TransactionHash>,
     /// Whether this can no longer change.
     pub is_final: bool,
+    /// Whether that transaction has moved nothing.
+    pub has_failed: bool,
 }
 
 /// The reference of an approval that a gate may have paid.
@@ -84,6 +86,10 @@ impl Payments {
         self.ledger.entries().iter().filter(|it| !it.1.is_final()).map(|it| it.0).collect()
     }
 
+    fn failed(&self) -> Vec<&Reference> {
+        self.ledger.entries().iter().filter(|it| it.1.has_failed).map(|it| it.0).collect()
+    }
+
     /// In words: how many approvals are linked, and then the nonces of each account.
     pub fn facts(&self) -> Vec<String> {
         if self.is_empty() {
@@ -106,6 +112,9 @@ impl Payments {
                 count(it, "transaction")
             )
         });
+        let failed = Some(self.failed().len()).filter(|it| *it > 0);
+        let failed =
+            failed.map(|it| format!("{} FAILED and moved nothing", count(it, "transaction")));
         let nonces = accounts.into_iter().filter_map(|((chain, from), nonces)| {
             let (first, last) = (nonces.first()?, nonces.last()?);
             let missing = match (last - first).saturating_add(1) - nonces.len() as u64 {
@@ -114,7 +123,7 @@ impl Payments {
             };
             Some(format!("nonces {first} to {last} of {from} on chain {chain}{missing}"))
         });
-        [totals].into_iter().chain(not_final).chain(nonces).collect()
+        [totals].into_iter().chain(not_final).chain(failed).chain(nonces).collect()
     }
 }
 
@@ -123,7 +132,12 @@ impl Serialize for Payments {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let all = self.ledger.entries().iter();
         let vouched = BTreeMap::from_iter(all.map(|(reference, it)| (reference, it.transaction())));
-        json!({"vouched": vouched, "without_voucher": self.lacking(), "not_final": self.not_final()})
-            .serialize(to)
+        json!({
+            "vouched": vouched,
+            "without_voucher": self.lacking(),
+            "not_final": self.not_final(),
+            "failed": self.failed(),
+        })
+        .serialize(to)
     }
 }

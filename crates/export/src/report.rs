@@ -227,6 +227,9 @@ impl Sheet<'_> {
                     let others = merged.candidates.iter().filter(|other| **other != it);
                     content.extend(others.map(|it| format!(", or {}", it.hash)));
                 }
+                if merged.is_some_and(|it| it.has_failed) {
+                    content += ", FAILED AND MOVED NOTHING";
+                }
                 ("sign", content)
             }
         };

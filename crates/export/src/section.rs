@@ -151,10 +151,15 @@ impl<H: Host> Section<'_, H> {
         let (chain, mut documents) =
             (Vec::from_iter(chain.links.iter().map(|it| &**it.epoch())), Policies::default());
         while let Some((reference, answer)) = answers.next().await.transpose()? {
-            let mut word =
-                Settlement { reference: reference.clone(), transaction: None, is_final: false };
+            let mut word = Settlement {
+                reference: reference.clone(),
+                transaction: None,
+                is_final: false,
+                has_failed: false,
+            };
             match answer {
-                Some(Answer { vouchers, transaction, is_final }) => {
+                Some(Answer { vouchers, transaction, is_final, has_failed }) => {
+                    word.has_failed = has_failed;
                     (word.transaction, word.is_final) =
                         (transaction, is_final && !vouchers.is_empty());
                     for voucher in vouchers {

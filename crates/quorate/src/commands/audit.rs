@@ -14,7 +14,7 @@ use quorate_policy::Policy;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::{Millis, Name, Reference};
-use quorate_relay::status::{RelayClient, Status};
+use quorate_relay::status::{RelayClient, State, Status};
 use quorate_session::error::all_reached;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -84,12 +84,12 @@ impl Host for Desk<'_> {
 
     async fn payment(&self, vault: Name, reference: &Reference) -> Result<Option<Answer>> {
         let Some(relay) = &self.relay else { return Ok(None) };
-        let Status { voucher, candidates: mut vouchers, is_final, .. } =
+        let Status { voucher, candidates: mut vouchers, is_final, state, .. } =
             relay.status(vault, reference).await?;
         let transaction = voucher.as_ref().and_then(|it| Some(it.transaction?.hash));
         let other = voucher.filter(|it| !vouchers.contains(it));
         vouchers.extend(other);
-        Ok(Some(Answer { vouchers, transaction, is_final }))
+        Ok(Some(Answer { vouchers, transaction, is_final, has_failed: state == State::Failed }))
     }
 
     async fn policy(&self, hash: Hash) -> Result<Arc<Policy>> {

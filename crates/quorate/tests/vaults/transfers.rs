@@ -38,6 +38,13 @@ fn a_token_is_paid_and_one_that_returns_false_is_reported_as_failed() {
     assert_eq!(rig.await_status("w-2", "failed in block"), 8);
     rig.await_line("relay", "was mined, but moved nothing");
     assert_eq!((rig.received(Some(TOKEN)), rig.received(None), rig.mined()), (1_250_500_000, 0, 2));
+
+    let relay = rig.relay_url();
+    rig.desk.ok(&format!("quorate audit export v0 --out all.jsonl --csv all.csv --relay {relay}"));
+    rig.desk.exits(0, "quorate verify all.jsonl", "1 transaction FAILED and moved nothing");
+    let rows = rig.desk.read("all.csv");
+    let failed = Vec::from_iter(rows.lines().filter(|it| it.contains("FAILED AND MOVED NOTHING")));
+    assert!(failed.len() == 1 && failed[0].contains("w-2"), "{rows}");
 }
 
 #[test]
