@@ -26,6 +26,8 @@ The node that answers the read before a founding decides this from its ledger. I
 
 ## What is left
 
+Since 0.11.0 such foundings [do wait](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md). The rest of this page is about 0.10.0.
+
 On a shard that has lost data, a committee that is founded at level 7 still has a stamp. If a leader of 0.9.0 then lets a key leave in a freeze, a payer of 0.9.0 pays what that key signed. Only programs of 0.9.0 act there, and they do the same in a committee of their own that has revoked a key.
 
 We looked again for a design that needs no such stamp. On that shard a new founding with no stamp and a thief's copy of a lost one are the same request to the same disks, so both are taken or neither is. Foundings must go on, so a new one must carry something that no old one has. That must be in the genesis, since a thief with the founders' keys can sign anything else again. And 0.9.0 must read that genesis:

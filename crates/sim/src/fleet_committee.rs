@@ -23,7 +23,7 @@ pub(crate) struct FleetCommittee {
     next: Option<Arc<Epoch>>,
 }
 
-fn signed_by(world: &World, epoch: &Epoch, order: Order) -> Request {
+pub(crate) fn signed_by(world: &World, epoch: &Epoch, order: Order) -> Request {
     let (epoch_hash, deadline_ms) = (epoch.hash(), MAX_EXACT_NUMBER);
     let mut signed = SignedOrder::unsigned(order, epoch_hash, deadline_ms);
     signed.restore = world.stand_ins.restore;

@@ -24,6 +24,12 @@ pub(crate) fn lacks_a_stamp(request: &Request, answer: &Answer) -> bool {
         && matches!(answer, Err(Failure::Refused(Refusal::Invalid { reason })) if reason.contains("must name one generation"))
 }
 
+/// Level 7 takes no founding that has a stamp.
+pub(crate) fn awaits_the_upgrade(request: &Request, answer: &Answer) -> bool {
+    matches!(request, Request::Found(_))
+        && matches!(answer, Err(Failure::Refused(Refusal::OnHold { reason })) if reason.contains("finish-upgrade"))
+}
+
 impl Wiped {
     pub fn note(&mut self, signed: &Request, now: u64) {
         generation_of(signed).into_iter().for_each(|id| _ = self.0.entry(id).or_insert(now));
@@ -40,7 +46,7 @@ impl Wiped {
         if is_for_the_lost && !self.0.is_empty() && matches!(request, Request::Report(_)) {
             return &UNSEEN;
         }
-        if lacks_a_stamp(request, answer) {
+        if lacks_a_stamp(request, answer) || awaits_the_upgrade(request, answer) {
             return &UNSEEN;
         }
         let Some(lost_at) = generation_of(request).and_then(|id| self.0.get(&id)) else {

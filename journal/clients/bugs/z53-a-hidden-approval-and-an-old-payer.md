@@ -1,6 +1,6 @@
 # Z53: a balancer hides an approval, and a payer of 0.9.0 pays a key that left
 
-> The feed's pages were not signed. Now a node signs each for its reader's query and nonce. Open: a committee that is stamped at level 7 misleads the payers of 0.9.0.
+> The feed's pages were not signed. Now a node signs each for its reader's query and nonce. A committee that was stamped at level 7 misled the payers of 0.9.0, so such a founding now waits for `finish-upgrade`.
 
 **Found by** a tester, a model that did not write the code, on unchanged processes of 0.10.0.
 
@@ -32,8 +32,11 @@ A model that did not write the design attacked it on paper. A balancer could sti
 
 Four tests of Python and TypeScript had made up a gap or an outcome in a proxy, which is now a forgery. They get the real thing from the node instead.
 
-**The old payer (K29)** is still open. One cure was built, and "Take back the wait of foundings for finish-upgrade" reverts it. Below level 8 a leader refused every founding that has a stamp, as `on_hold`, which keeps promise R. With the real 0.9.0 the payment was then not made, and a restored fleet founded again after `finish-upgrade`.
+**The old payer (K29).** Below level 8 a leader now refuses every founding that has a stamp, as `on_hold`, and names `finish-upgrade`. That refusal can clear, so promise R holds with a copy in flight. We had [rejected this cure](../../consensus/stamps-at-level-7.md) because foundings should go on during an upgrade. But the other side of that trade was a thief's payment.
 
-But 12 of the simulator's 325 fixed seeds failed: 30, 39, 45, 75, 86, 103, 142, 154, 180, 187, 257 and 265. Those that we read lose data at level 7, do not finish the upgrade, and demand a founding. The order needs every node to be upgraded or written off, so the wait can be long. A fleet of this release that loses all its disks and lists of peers is at level 7 too, and also founded nothing. So the cure needs a simulated operator who finishes the upgrade, which changes those seeds' workload and wants a second reading. A check in the clients alone would need the fleet's level, which only a reader of the fleet's status is told.
+It costs a shard that has lost data or been restored its foundings until the order, and costs other shards nothing. A leader of 0.10.0 still takes such a founding, and what it founded keeps its stamp. So upgraded leaders still let no key leave those committees in a freeze.
 
-`release_0_9_pays_no_key_that_left_a_stamped_committee_in_a_freeze` in [`foundings.rs`](../../../crates/quorate/tests/last_release/foundings.rs) is expected to fail. The test before it asserts that payment, and must go with the cure.
+`release_0_9_pays_no_key_that_left_a_stamped_committee_in_a_freeze` in [`foundings.rs`](../../../crates/quorate/tests/last_release/foundings.rs) was expected to fail, and now passes with the real 0.9.0. The test that asserted the payment is gone. The simulator's founders send such a founding again until the upgrade, and every committee must still come to life.
+
+This cure was built once before, and "Take back the wait of foundings for finish-upgrade" reverted it. Twelve of the simulator's 325 fixed seeds lost data at level 7, never finished the upgrade, and demanded a founding. Now the simulated operator does what the refusal says: he restarts the machines of the old release, and gives the order. He acts only once a founding has really been refused so, which leaves every other run as it was.
+An operator who acted after every loss at level 7 was tried too, and would have changed runs that never meet the rule. One who waited for every restarted node to be ready waited for good in seeds 2, 78 and 115, which we did not trace.

@@ -83,13 +83,21 @@ fn restored_fleet() -> ([Network; 2], impl Fn(&str) -> String) {
 }
 
 #[test]
-fn where_a_founding_needs_a_stamp_an_upgraded_node_lets_no_key_leave_so() {
+fn a_restored_fleet_founds_nothing_until_its_upgrade_is_finished() {
     let (_networks, sh) = restored_fleet();
-    let said = sh(&format!("{FOUND}\n{REMOVE} 2>&1 || echo refused"));
-    assert!(said.ends_with("refused\n") && said.contains("invalid"), "{said}");
+    let found = r#""$new" committee found young a.pub --threshold 1 -k a.key -y 2>&1 || true"#;
+    sh(
+        r#""$new" cluster down --dir $dir; "$new" cluster up --dir $dir; "$new" fleet status --healthy --wait 5min
+        "$new" key generate a.key"#,
+    );
+    let said = sh(found);
+    assert!(said.contains("wait for `quorate fleet finish-upgrade`"), "{said}");
+    sh(r#""$new" fleet finish-upgrade -k fleet/operator.key -y"#);
+    until("it founds", || !sh(found).contains("finish-upgrade"));
+    sh(r#""$old" committee show young"#);
 }
 
-/// The next two tests are the executions of "A founding before `finish-upgrade`" in `docs/promises.md`.
+/// So a shard that has lost data cannot take those of 0.9.0 meanwhile.
 #[test]
 fn a_founding_with_no_stamp_is_the_same_request_to_the_same_disks_whether_it_is_new_or_a_thiefs() {
     let (first, sh) = OLDEST.fleet("--nodes 1 --shards 1");
@@ -120,30 +128,11 @@ fn a_founding_with_no_stamp_is_the_same_request_to_the_same_disks_whether_it_is_
     assert_eq!(honest, stolen);
 }
 
+/// A step that is refused ends the story with nothing paid.
 #[test]
-fn release_0_9_alone_treats_a_stamped_committee_as_one_of_its_own_that_has_revoked_a_key() {
-    let by_release_0_9 = FOUND
-        .replace(r#""$new" committee found"#, r#""$old" committee found"#)
-        .replace("for who in a b c", "for who in a b c stranger")
-        .replace("--pardon lost", "--revoke stranger.pub");
-    let pay_anew = r#"{ "$new" cluster down --dir $dir; "$new" cluster up --dir $dir; } >&2
-        code=0; "$new" decision wait young $id >&2 || code=$?; echo $code"#;
-    let story = |found: &str| [found, GO_BACK, REMOVE, THAW_AND_PAY, pay_anew].join("\n");
-    let (_networks, sh) = restored_fleet();
-    let stamped = sh(&story(FOUND));
-    let (_network, sh) = OLDEST.fleet("--nodes 1 --shards 1");
-    let its_own = sh(&format!("dir=.\n{}", story(&by_release_0_9)));
-    for said in [stamped, its_own] {
-        assert!(said.ends_with("\n0\n11\n"), "its payer pays, and this release's holds: {said}");
-    }
-}
-
-/// A cure may refuse any of these steps, so a step that fails ends the story with nothing paid.
-#[test]
-#[should_panic(expected = "open bug Z53: ")]
 fn release_0_9_pays_no_key_that_left_a_stamped_committee_in_a_freeze() {
     let (_networks, sh) = restored_fleet();
     let story = [FOUND, GO_BACK, REMOVE, THAW_AND_PAY].join("\n");
     let said = sh(&format!("set +e; (set -e; {story}); true"));
-    assert!(!said.ends_with("\n0\n"), "open bug Z53: it pays: {said}");
+    assert!(!said.ends_with("\n0\n"), "it pays: {said}");
 }

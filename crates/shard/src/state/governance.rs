@@ -12,7 +12,13 @@ impl ShardState {
     /// A taken name is told first, so a retry gets its first result in any generation.
     pub(super) fn check_founding(&self, epoch: &Epoch, now: Millis) -> Result<(), Refusal> {
         self.check_founding_but_for_its_stamp(epoch, now)?;
-        self.check_stamp(epoch)
+        self.check_stamp(epoch)?;
+        // A leader of 0.9.0 would not follow `check_leavers_if_stamped`, and may come until the upgrade is finished.
+        if !self.rules().requires_stamps() && epoch.config().stamps().next().is_some() {
+            let reason = "this shard has lost data or been restored, so its foundings wait for `quorate fleet finish-upgrade`";
+            return Err(Refusal::OnHold { reason: reason.into() });
+        }
+        Ok(())
     }
 
     /// A founding that names another generation may be one that a loss has taken, with keys that its
@@ -35,7 +41,7 @@ impl ShardState {
 
     /// Older payers take a stamp for a revoked key, and then pay what a key signed that left in a freeze.
     /// The rule `revokes_leavers_in_a_freeze` refuses such a rotation in every committee. Without that rule
-    /// only a leader can, since replicas of the last release apply it.
+    /// only a leader can, since replicas of the last release apply it. Release 0.10.0 founded such committees.
     pub(super) fn check_leavers_if_stamped(live: &Epoch, next: &Epoch) -> Result<(), Refusal> {
         match live.check_leavers(next) {
             _ if planted!("key-leaves-in-a-freeze") => Ok(()),

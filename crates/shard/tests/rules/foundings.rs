@@ -20,6 +20,17 @@ fn at_level(level: u8) -> Shard {
     Shard::of_format(level, Limits::default(), config("a", 1))
 }
 
+fn finish_upgrade(shard: &mut Shard) {
+    shard.format = 8;
+    shard.command(Command::Tick);
+}
+
+/// As a leader of 0.10.0 logs it, which takes a stamp at level 7 too.
+fn log_founding(shard: &mut Shard, founding: &Request) {
+    let Request::Found(link) = founding else { panic!() };
+    shard.command(Command::Found(link.clone()));
+}
+
 fn has_vault(shard: &mut Shard) -> bool {
     shard.run(Request::Committee { committee: "vault".parse().unwrap() }).is_ok()
 }
@@ -35,6 +46,7 @@ fn a_founding_lapses_with_its_generation() {
         shard.lose_power();
         assert_eq!(shard.run(old), Err(Refusal::Interrupted));
         assert!(!has_vault(&mut shard));
+        finish_upgrade(&mut shard);
         shard.run(stamped(&shard)).unwrap();
     }
 }
@@ -44,6 +56,7 @@ fn a_retry_gets_its_first_result_in_a_later_generation_and_at_a_later_level() {
     for is_stamped in [true, false] {
         let mut shard = at_level(7);
         let request = if is_stamped { stamped(&shard) } else { founding(&shard, None) };
+        log_founding(&mut shard, &request);
         let Ok(Reply::Committee(first)) = shard.run(request.clone()) else { panic!() };
         shard.format = 8;
         shard.lose_power();
@@ -61,7 +74,11 @@ fn one_that_names_no_generation_is_refused_from_level_8_and_after_a_loss() {
     restore(&mut shard, 1000);
     shard.command(Command::CloseProving);
     assert!(lacks_its_stamp(shard.run(founding(&shard, None))));
-    shard.run(stamped(&shard)).unwrap();
+    let request = stamped(&shard);
+    assert!(matches!(shard.run(request.clone()), Err(Refusal::OnHold { .. })));
+    assert!(!has_vault(&mut shard), "a payer of 0.9.0 would take its stamp for a revoked key");
+    finish_upgrade(&mut shard);
+    shard.run(request).unwrap();
 }
 
 #[test]
@@ -93,7 +110,7 @@ fn at_level_7_no_key_leaves_a_stamped_committee_in_a_freeze_unless_it_is_revoked
         let id = is_stamped.then(|| shard.state.generation_id());
         let epoch = Epoch::first_in(id, shard.charter.network(), shard.name, config("abc", 2));
         let link = Link::found(epoch.unwrap(), "abc".chars().map(key));
-        shard.run(Request::Found(link.into())).unwrap();
+        log_founding(&mut shard, &Request::Found(link.into()));
         shard.rotate(Config { frozen: true, ..config("abc", 2) });
 
         let mut next = Config { frozen: true, ..config("ab", 2) };

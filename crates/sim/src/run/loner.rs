@@ -2,6 +2,7 @@
 
 use super::PATIENCE_MS;
 use crate::{World, operator};
+use quorate_protocol::fleet::{Order, since};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
     Answer, Choice, Config, Epoch, Failure, Link, Millis, Name, NodeId, Nonce, Open, Payload,
@@ -9,6 +10,9 @@ use quorate_protocol::{
 };
 use rand::Rng;
 use std::sync::Arc;
+
+/// How long the fleet is left alone after each step of an upgrade.
+const RESTART_MS: u64 = 5000;
 
 pub(super) struct Loner {
     pub epoch: Arc<Epoch>,
@@ -45,11 +49,43 @@ impl Loner {
         let Ok(Reply::Founding { generation_id }) = asked else {
             panic!("{asked:?} names no generation")
         };
-        let epoch = Epoch::first_in(generation_id, world.charter.network(), name, config)
+        let epoch = Epoch::first_in(generation_id, world.charter.network(), name, config.clone())
             .expect("a valid epoch");
         loner.epoch = Arc::new(epoch.clone());
-        loner.insist(world, &Request::Found(Link::found(epoch, keys).into())).expect("a founding");
+        let founding = Request::Found(Link::found(epoch, keys).into());
+        let answer = loner.insist(world, &founding);
+        if crate::wiped::awaits_the_upgrade(&founding, &answer) {
+            loner.finish_upgrade(world);
+            return Self::found_with(world, prefix, shard, via, config);
+        }
+        answer.expect("a founding");
         loner
+    }
+
+    /// Does as the refusal of its founding says.
+    fn finish_upgrade(&self, world: &mut World) {
+        assert!(
+            world.machines[self.via as usize].level < since::STAMPED_FOUNDINGS,
+            "it need not wait"
+        );
+        world.upgrading = Some(1.0);
+        for id in world.ids() {
+            if world.is_up(id) && !world.machine(id).has_next_release {
+                world.kill(id);
+                world.start(id);
+                world.sleep(RESTART_MS);
+            }
+        }
+        let read = self.insist(world, &Request::Committee { committee: Name::fleet() });
+        let Ok(Reply::Committee(fleet)) = read else { panic!("{read:?}") };
+        let deadline = world.now() + PATIENCE_MS;
+        while world.machine(self.via).level < since::STAMPED_FOUNDINGS {
+            let order = Order::RaiseLevel { level: world.scenario.newest_level(true).into() };
+            let signed = crate::fleet_committee::signed_by(world, &fleet.epoch, order);
+            let answer = world.call(self.via, signed);
+            assert!(world.now() < deadline, "the upgrade did not finish: {answer:?}");
+            world.sleep(RESTART_MS);
+        }
     }
 
     /// Sends a request until it is done or refused.

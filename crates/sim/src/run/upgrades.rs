@@ -17,6 +17,26 @@ impl Run {
         }
     }
 
+    /// A founding has been told to wait for the upgrade. So once the faults are over, the operator restarts the
+    /// machines that lack the next release, one at a time, and gives the order.
+    pub(super) fn finish_upgrade_for_foundings(&mut self) {
+        let Self { world, load, faults, .. } = self;
+        if !std::mem::take(&mut load.client.has_put_off_a_founding) {
+            return;
+        }
+        world.upgrading = Some(1.0);
+        match world
+            .ids()
+            .find(|id| world.is_up(*id) && !world.machines[*id as usize].has_next_release)
+        {
+            Some(id) => faults.restart(world, id),
+            None => {
+                let order = Order::RaiseLevel { level: world.scenario.newest_level(true).into() };
+                load.orders.committee.offer(world, &mut load.client, order);
+            }
+        }
+    }
+
     /// Once the faults are over, the whole roster is at one level.
     pub(super) fn judge_levels(&mut self) {
         if self.world.scenario.upgrades {

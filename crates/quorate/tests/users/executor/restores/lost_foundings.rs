@@ -3,7 +3,7 @@
 use super::{ONE_SHARD, OTHER};
 use crate::backup::{close_proving, connect};
 use crate::desk::{Desk, ONE_NODE, roll_back, treasury};
-use crate::executor::NOTHING;
+use crate::executor::{NOTHING, until};
 use crate::restores::lose_and_restore;
 use quorate_crypto::SecretKey;
 use quorate_protocol::proof::Chain;
@@ -95,14 +95,20 @@ fn so_does_one_that_was_rolled_back() {
 #[test]
 fn so_does_one_that_lost_its_lists_of_peers_too() {
     let desk = lose_the_vault("rm -r net/nodes/0/data net/nodes/0/node.peers.json");
-    assert_that_the_thief_cannot_found_it(&desk, "net");
-
     let chain: Chain = serde_json::from_str(&desk.read("chain.json")).unwrap();
+    assert_eq!(send(&desk, "net", Link::clone(&chain.links[0])), Some(Refusal::Interrupted.into()));
     let (key, name) = (SecretKey::from_seed([7; 32]), "elder".parse().unwrap());
     let config = Config::new(vec![Member::voter(name, key.public_key())], 1);
     let elder = Epoch::first(chain.links[0].epoch().network(), name, config).unwrap();
     let refusal = send(&desk, "net", Link::found(elder, [&key])).unwrap();
     assert!(refusal.to_string().contains("must name one generation"), "{refusal}");
+
+    // At that level a founding with a stamp waits.
+    desk.json("quorate fleet finish-upgrade -k net/fleet/operator.key");
+    until("it founds again", || {
+        desk.run("quorate committee found young dana.pub --threshold 1 -k dana.key -y").0 == 0
+    });
+    assert_that_the_thief_cannot_found_it(&desk, "net");
 }
 
 /// These are the two executions of *Past the bounds*. In the first, Carol is honest and must be paid. In
