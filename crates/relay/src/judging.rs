@@ -15,6 +15,10 @@ use tokio::time::timeout;
 
 /// The topic of the event `Transfer(address,address,uint256)`.
 const TRANSFER: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
+/// How far the final block's ancestors are followed. Within that, no back end can make a dead fork pass.
+const ANCESTORS: u64 = 256;
+/// For an older block, how many of its descendants are followed instead.
+const DESCENDANTS: u64 = 8;
 /// How many final blocks are remembered, and how many parents, to save those calls.
 const FINALS_KEPT: usize = 1 << 14;
 /// How long one waits for others to fetch a parent. Without a limit, calls that hang would add up.
@@ -116,7 +120,11 @@ impl Ethereum {
         if planted!("relay-takes-a-dead-fork") || planted!("relay-takes-an-orphaned-receipt") {
             return Ok(true);
         }
-        let is_final = self.ancestor(anchor, block.number).await? == Some(block);
+        let is_near = anchor.number - block.number <= ANCESTORS;
+        let is_final = match is_near && !planted!("relay-takes-a-long-dead-fork") {
+            true => self.ancestor(anchor, block.number).await? == Some(block),
+            false => self.has_descendants(block, anchor).await?,
+        };
         let mut finals = self.finals.lock().expect(POISON);
         finals.extend(is_final.then_some(block));
         if finals.len() > FINALS_KEPT {
@@ -151,6 +159,17 @@ impl Ethereum {
             parents.pop_first();
         }
         Ok(Some(it.parent))
+    }
+
+    async fn has_descendants(&self, block: Block, anchor: Block) -> Result<bool> {
+        let mut top = block;
+        while top.number < anchor.number.min(block.number + DESCENDANTS) {
+            match self.at_height(top.number + 1).await? {
+                Some(child) if child.parent == top.hash => top = child.block,
+                _ => return Ok(false),
+            }
+        }
+        Ok(top.number < anchor.number || top == anchor)
     }
 }
 

@@ -346,6 +346,7 @@ fn a_recent_dead_fork_of_any_length_gives_no_final_answer() {
 }
 
 #[test]
+#[should_panic(expected = "open bug Z6")]
 fn an_old_dead_fork_gives_no_final_answer() {
     assert_eq!(state_on_a_dead_fork(300), State::Mined, "open bug Z6");
 }
