@@ -23,9 +23,9 @@ use crate::message::Ask;
 use crate::relay::waves::WaveId;
 
 /// A census costs every node a write, so the whole fleet takes at most one in this time.
-const EVERY_MS: u64 = 1000;
+const EVERY_MS: u64 = 60_000;
 /// The first witness of the roster takes it this long after the news, and each other waits as long for the one before.
-const TURN_MS: u64 = 500;
+const TURN_MS: u64 = 5000;
 /// Whoever has not answered by then is left out.
 const PATIENCE_MS: u64 = 3000;
 /// In a smaller fleet, the other nodes are no majority.
