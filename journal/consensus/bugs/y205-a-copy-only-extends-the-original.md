@@ -24,3 +24,14 @@
 **Cost.** No message and no sync more. A sure node that lags no longer counts for the comparison's shortcut, so a holder may wait for one more try of about a second, or for everyone. Neither depends on the fleet's size, and a try takes one roll call across the regions (calculated).
 
 **Tests.** [`denials.rs`](../../../crates/sim/tests/scripts/timelines/copies/denials.rs) has one for each case, with a planted bug each. The first draws the fleet, the copy's disks, a resume or a restart, and a rotation on another shard or none.
+
+## A copy that stops before its census
+
+After a power cut only a [census](../a-census-of-the-disks.md) tells a copy's disk from that of the one node which has not lagged. A copy that was resumed with its memory can rotate and stop in the minute between two censuses, and then wins.
+
+"Take a census every second" tried to close that minute. In the simulator, a copy of seven nodes that stopped 10 s after its rotation then no longer won. Without it, the copy won at 10, 12, 15 and 30 s, and not at 80 s. "Take back the census of every second" reverts it, for two reasons.
+
+- **It costs sixty times as much.** By calculation, each witness of a busy fleet would sync a write every second, and 3,000 nodes would pass on at least 6 kB each for it. Turns of half a second are also too short across regions, where several witnesses would begin at once.
+- **A window remains.** In one execution a rotation passes on a bare majority, the other nodes lag, and the power fails. All of that majority but one go back, which is a minority of the disks, so the rotation must stand. In the other a copy does the same and stops at once, and that one disk is put into the original, which has stored nothing since the copy. The disks are the same in both. Only a rotation that waited for more than a majority could tell them apart, and it would stop for nodes that are down. This pair is by reasoning.
+
+A rest that grows with the fleet would give small fleets the shorter window at no more than today's greatest cost. It was not built. `nor_does_one_that_was_resumed_with_its_memory_and_stopped_before_its_census` is still expected to fail.

@@ -19,3 +19,11 @@ The relay followed only eight descendants, so one back end on a longer dead fork
 **Cost,** calculated. One call for each block between a payment and the final one, which all payments share. That is at most 256 in a row, or 13 s at 50 ms each.
 
 **Still open** for a payment that is first asked about over 256 blocks after it became final, as after the relay's restart, or on a rollup whose final block jumps further. A proof needs every header between, which is millions for last year's. A contract can read only the last 8,191 hashes, and nodes prune the older states that would lead further. `an_old_dead_fork_gives_no_final_answer` is expected to fail.
+
+### The walk to a payment of any age
+
+"Follow the final block's parents to a payment of any age" builds that proof, and the test then passes. "Take back the walk to a payment of any age" reverts it.
+It takes one call for each block, in a row. At 50 ms a call, that is 6 minutes for yesterday's payment on Ethereum and 36 hours for last year's, after every start of the relay, which keeps no state. Meanwhile no old payment reads `paid` or `failed`. The relay remembers only 16,384 parents, so a longer walk that is cut short would also lose its place. Those figures are calculated. A mock of 100,000 blocks only showed that the walk ends.
+
+No reading of headers is cheaper. Suppose that a relay skips two neighbouring heights. In one execution all its answers are of one chain. In the other, those below come from a dead fork, and those above from the live chain. Every pair of neighbours that it has read is linked in both.
+So what is left to try needs another source: a second provider, the chain's contract of recent hashes for the last 8,191 blocks, or a relay that stores the final blocks which it has proved.

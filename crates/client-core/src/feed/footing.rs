@@ -13,8 +13,9 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 /// An answer counts for as long as a permit does, and for so many times as long as it took. Otherwise a payer with
-/// a slow link or a low rate would have no time left for the attestation that follows.
-const STRETCH: Millis = 5;
+/// a slow link or a low rate would have no time left for the attestation that follows. Any more lets it pay for
+/// longer after a resume.
+const STRETCH: Millis = 2;
 const LONGEST_LIFE_MS: Millis = 10 * PERMIT_MS;
 
 #[derive(Clone, Copy)]

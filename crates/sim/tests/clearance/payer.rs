@@ -406,9 +406,17 @@ fn nor_does_one_that_allows_gaps() {
 }
 
 #[test]
-#[should_panic(expected = "open bug Y111: ")]
 fn nor_does_one_on_a_slow_link_two_seconds_later() {
-    let paid = step_after_a_resume(400, 2000).ok().flatten();
+    for latency_ms in [400, 600, 900] {
+        let result = step_after_a_resume(latency_ms, 2000);
+        assert!(matches!(result, Err(Error::Gap { cause: GapCause::Loss, .. })), "{result:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug Y111: ")]
+fn nor_does_one_half_a_second_later() {
+    let paid = step_after_a_resume(0, 500).ok().flatten();
     assert!(paid.is_none_or(|it| it.is_empty()), "open bug Y111: it pays a lost approval");
 }
 
