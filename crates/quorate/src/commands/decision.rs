@@ -58,7 +58,7 @@ pub enum Command {
         #[arg(long, value_name = "TEXT")]
         reason: Option<Reason>,
     },
-    /// End a decision that you opened, which frees its reference
+    /// End a decision that you opened, which frees its reference for another payload
     Withdraw(Ballot),
     /// As a stopper, end any open decision for good, so that no retry can open it again
     Stop(stop::Args),

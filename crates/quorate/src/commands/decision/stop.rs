@@ -107,7 +107,7 @@ async fn with_next_step(
             Ok(Some(who)) => {
                 format!("{who} has already stopped it, so it keeps its reference and is never paid")
             }
-            Ok(None) => "its opener withdrew it, so its reference can be used again".into(),
+            Ok(None) => "its opener withdrew it, so its reference can be used again, with another payload or after a rotation".into(),
             Err(_) => {
                 "`quorate decision show` says whether it was stopped or its opener withdrew it"
                     .into()
