@@ -26,4 +26,4 @@ A model weighed each on paper. Each case that stays has a test that is expected 
 | Id | What the wait would cost |
 |---|---|
 | K30 | A revocation from before 0.8.0 left nothing in the ledger. To hold for it is to hold every committee of that age that has had safeguards, once the retention has dropped anything. Any such committee that lacks its rotation quorum would stop for good, with no fault and no report. The test is in the shard's `old_history.rs` |
-| K23 | The cure is one condition in `check_stamp`: at level 7, take a founding with no stamp only in the shard's first generation. But then a fleet of 0.9.0 that has ever had a power cut or a migration could found nothing from its first upgraded leader until `finish-upgrade`, and its clients are promised to keep working. Level 7 stores nothing that tells an old power cut from one after a rollback. It was not tried |
+| K23 | The cure is one condition in `check_stamp`: at level 7, take a founding with no stamp only in the shard's first generation. But then a fleet of 0.9.0 that has ever had a power cut or a migration could found nothing from its first upgraded leader until `finish-upgrade`, and its clients are promised to keep working. Level 7 stores nothing that tells an old power cut from one after a rollback. It was built as "Take a founding with no stamp only in a shard's first generation (K23)", and reverted. The bug's test passed. But on a real fleet of 0.9.0 with one past power cut, both releases' foundings were refused once its nodes were upgraded. To give this release's clients a stamp there would bring back [a wrong payment that needs no rollback](../consensus/stamps-at-level-7.md) |

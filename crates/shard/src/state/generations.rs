@@ -34,12 +34,6 @@ impl ShardState {
         self.saved.generations.present.is_none_or(|(_, cause)| cause == GenerationCause::Origin)
     }
 
-    /// Any later one may have begun with a rollback that looked like a power cut.
-    pub(super) fn is_in_first_generation(&self) -> bool {
-        self.is_at_origin()
-            || matches!(self.saved.generations.present, Some((_, GenerationCause::Founding)))
-    }
-
     pub(super) fn note_wipe(&mut self) {
         let cause = self.saved.generations.present.map(|(_, cause)| cause);
         self.saved.follows_wipe |= cause == Some(GenerationCause::Wipe);

@@ -31,12 +31,7 @@ impl ShardState {
             _ if planted!("any-founding-is-taken") => Ok(()),
             [named] if named == self.generation_id() => Ok(()),
             [_] => Err(Refusal::Interrupted),
-            [] if !self.rules().requires_stamps()
-                && self.last_loss_ms() == 0
-                && self.is_in_first_generation() =>
-            {
-                Ok(())
-            }
+            [] if !self.rules().requires_stamps() && self.last_loss_ms() == 0 => Ok(()),
             _ => Err(Refusal::invalid(
                 "a founding must name one generation of its shard; make it with a client of 0.10.0 or later, \
                 and draft it again if it is from before `finish-upgrade`",
