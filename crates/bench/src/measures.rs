@@ -168,6 +168,8 @@ pub enum Count {
     /// Outcomes that the executor got from the feed.
     Collected,
     NoticesMissed,
+    /// Those of them that a stream left out, however long it was given.
+    NoticesSkipped,
     ApprovalsMissed,
     /// Approvals that the executor never got, after the feed had told of a gap.
     ApprovalsInGaps,

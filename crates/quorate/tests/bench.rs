@@ -359,6 +359,10 @@ fn an_abuser_of_a_running_cluster_needs_a_credential_of_its_own() {
         let report = clean(dir, &format!("{line} --abuser-token-file abuser"));
         let trespasses = report["abuses"]["trespasses"].as_object().unwrap();
         assert!(trespasses.contains_key("forbidden") && !trespasses.contains_key("done"));
-        assert_eq!((&report["opens_refused"], &report["missed"]), (&json!(0), &json!(0)));
+        // A missed approval is a violation. A notice that is only late says how busy the machine is.
+        for none in ["/opens_refused", "/counts/notices_skipped"] {
+            assert_eq!(report.pointer(none), Some(&json!(0)), "{none} in {report}");
+        }
+        assert!(report["counts"]["collected"].as_u64() > Some(0), "{report}");
     });
 }

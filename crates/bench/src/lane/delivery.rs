@@ -55,6 +55,11 @@ struct Uncast {
 }
 
 impl Uncast {
+    /// Only an expired decision is known to have been open when it was passed.
+    fn is_skipped(self, outcome: Option<Outcome>) -> bool {
+        self.is_passed && outcome == Some(Outcome::Expired)
+    }
+
     fn is_missed(self, outcome: Option<Outcome>, missed_after: Micros) -> bool {
         // No notice is owed after the deadline, however long an outage hides the end.
         let owed_until = match self.deadline {
@@ -63,8 +68,7 @@ impl Uncast {
         };
         let is_overdue = self.due + missed_after < owed_until;
         match outcome {
-            // Only this one is known to have been open when it was passed.
-            Some(Outcome::Expired) => is_overdue || self.is_passed,
+            Some(Outcome::Expired) => is_overdue || self.is_skipped(outcome),
             Some(Outcome::Approved | Outcome::Rejected | Outcome::Executed) => is_overdue,
             // Any other end may have come long before this lane saw it.
             _ => false,
@@ -160,13 +164,15 @@ impl Lane<'_> {
         let Some(followers) = &self.plan.followers else { return };
         let deferred = std::mem::take(&mut self.items[slot].deliveries.deferred);
         let item = &self.items[slot];
-        let missed = deferred.iter().filter(|vote| {
+        let uncast = Vec::from_iter(deferred.iter().map(|vote| {
             let is_passed =
                 self.connection_of(vote).is_some_and(|it| item.deliveries.passed_by.contains(&it));
             Uncast { due: vote.due, deadline: item.deadline, end_seen_at: self.now, is_passed }
-                .is_missed(outcome, followers.missed_after)
-        });
+        }));
+        let missed = uncast.iter().filter(|it| it.is_missed(outcome, followers.missed_after));
         self.measures.count(Count::NoticesMissed, missed.count() as u64);
+        let skipped = uncast.iter().filter(|it| it.is_skipped(outcome));
+        self.measures.count(Count::NoticesSkipped, skipped.count() as u64);
         let deliveries = &mut self.items[slot].deliveries;
         deliveries.is_awaited =
             outcome == Some(Outcome::Approved) && deliveries.collected_at.is_none();
