@@ -419,7 +419,10 @@ impl Export {
         let mut first_lacking_ms = listed.first_left_out_ms.unwrap_or(Millis::MAX);
         let mut fetched = stream::iter(listed.ids.into_iter().filter(|id| !written.contains(id)))
             .map(async |id| match client.certificate_with_times(committee, id).await {
-                Err(Failure::Refused(why @ (Refusal::PastRetention | Refusal::Interrupted))) => {
+                Err(Failure::Refused(
+                    why @ (Refusal::PastRetention | Refusal::Interrupted | Refusal::OnHold { .. }),
+                )) => {
+                    // A lost certificate is on hold for as long as its decision is open.
                     let unproven = client.decision(committee, id).await.and_then(|view| {
                         let is_allowed = why == Refusal::PastRetention
                             || allow_gaps.covers_loss_at(view.opened_ms);
@@ -451,7 +454,7 @@ impl Export {
                 }
                 // It has been dropped since it was listed, and the coverage says so.
                 Err(Failure::Refused(Refusal::PastRetention)) => _ = dropped.insert(id),
-                Err(why @ Failure::Refused(Refusal::Interrupted)) => {
+                Err(why @ Failure::Refused(Refusal::Interrupted | Refusal::OnHold { .. })) => {
                     return Err(why).context(format!(
                         "decision {id} has lost its signatures; --allow-gaps lists it without them"
                     ));

@@ -127,6 +127,8 @@ impl Inbox {
             match now {
                 // It has ended so long ago that it was dropped, or has been lost.
                 Err(Error::Failure(why)) if why_gone(&why).is_some() => {}
+                // It is open, but has lost its payload.
+                Err(Error::Failure(Failure::Refused(Refusal::OnHold { .. }))) => {}
                 Err(why) => flaws.push((*name, self.committees.set_aside(why)?)),
                 Ok(now) if now.outcome != Outcome::Open => {}
                 Ok(now) => heard.items.push(now.into()),

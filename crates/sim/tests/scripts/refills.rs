@@ -196,7 +196,7 @@ fn an_open_decision_outlives_a_lost_history_without_its_certificate() {
     script.world.lost_pieces = 0.0;
     script.replace_disk(0);
     (0..3).for_each(|node| _ = script.await_standing(node, None));
-    assert_eq!(script.certify(1, &item), Err(Refusal::Interrupted));
+    assert!(matches!(script.certify(1, &item), Err(Refusal::OnHold { .. })));
     assert_eq!(script.outcome(1, &item), Ok(Outcome::Open));
     assert_eq!(script.send(1, item.vote(Choice::Approve)), Ok(Outcome::Approved));
     assert_eq!(script.certify(1, &item), Err(Refusal::Interrupted));
