@@ -10,6 +10,9 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(crate) struct Wiped(BTreeMap<GenerationId, u64>);
 
+/// What the checker is shown of an answer that it cannot judge.
+pub(crate) static UNSEEN: Answer = Err(Failure::Unknown(Unknown::TimedOut));
+
 fn generation_of(request: &Request) -> Option<GenerationId> {
     match request {
         Request::Found(link) => link.epoch().config().stamps().next(),
@@ -40,12 +43,6 @@ impl Wiped {
     /// # Panics
     /// If such a request has run again.
     pub fn judge<'a>(&self, request: &Request, sent_at: u64, answer: &'a Answer) -> &'a Answer {
-        static UNSEEN: Answer = Err(Failure::Unknown(Unknown::TimedOut));
-        // A report names no generation. Its committee's name now has another genesis, which the checker does not tell from its own.
-        let is_for_the_lost = matches!(answer, Err(Failure::Refused(Refusal::NameTaken { .. })));
-        if is_for_the_lost && !self.0.is_empty() && matches!(request, Request::Report(_)) {
-            return &UNSEEN;
-        }
         if lacks_a_stamp(request, answer) || awaits_the_upgrade(request, answer) {
             return &UNSEEN;
         }

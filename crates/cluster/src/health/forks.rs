@@ -1,5 +1,6 @@
 //! Which shards wait for an operator to choose between timelines, and which nodes hold each.
 
+use quorate_protocol::ledger::Head;
 use quorate_protocol::reply::{Branch, BranchEpoch, NodeReport};
 use quorate_protocol::{NodeId, ShardId};
 use serde::Serialize;
@@ -25,6 +26,8 @@ pub struct Fork {
 pub struct Timeline {
     /// The nodes that hold it.
     pub nodes: Vec<NodeId>,
+    /// Their ledgers are empty, as after a wipe or `--give-up-timeline`. To keep this side would lose every committee.
+    pub is_empty: bool,
     /// The latest epochs of each shard, but for those that every side names.
     pub epochs: Vec<BranchEpoch>,
     /// The shards of which none of its nodes has a replica. To keep it loses their decisions since the fork.
@@ -58,9 +61,11 @@ impl Fork {
                         .push(shard);
                 }
             }
-            let nodes = |it: &[Timeline]| Vec::from_iter(it.iter().map(|it| it.nodes.clone()));
+            let sides = |it: &[Timeline]| {
+                Vec::from_iter(it.iter().map(|it| (it.nodes.clone(), it.is_empty)))
+            };
             if let Some(fork) =
-                forks.iter_mut().find(|it| nodes(&it.timelines) == nodes(&timelines))
+                forks.iter_mut().find(|it| sides(&it.timelines) == sides(&timelines))
             {
                 fork.shards.push(shard);
                 for (known, more) in fork.timelines.iter_mut().zip(timelines) {
@@ -106,8 +111,11 @@ fn timelines(branches: &[(NodeId, &Branch)]) -> Option<Vec<Timeline>> {
     let side = |it: &Branch| if has_twins { it.witnessed } else { it.timeline };
     let mut timelines = BTreeMap::new();
     for &(node, branch) in branches {
-        let new = || Timeline { epochs: branch.epochs.clone(), ..Timeline::default() };
-        timelines.entry(side(branch)).or_insert_with(new).nodes.push(node);
+        let new =
+            || Timeline { is_empty: true, epochs: branch.epochs.clone(), ..Timeline::default() };
+        let timeline = timelines.entry(side(branch)).or_insert_with(new);
+        timeline.nodes.push(node);
+        timeline.is_empty &= branch.timeline == Head::EMPTY.digest;
     }
     let held = BTreeMap::from_iter(branches.iter().map(|(_, it)| (it.witnessed, side(it))));
     let has_rival = |it: &Branch| {

@@ -426,6 +426,25 @@ fn two_timelines_of_one_generation_are_told_apart_by_their_ends() {
 }
 
 #[test]
+fn an_empty_ledger_is_no_timeline_even_if_its_nodes_hold_one_of_another_shard() {
+    let mut reports = Vec::new();
+    health_after(|fleet| {
+        fork(fleet);
+        reports = fleet.reports.clone();
+    });
+    for report in &mut reports {
+        let mut branch = Branch { shard: 1, rival: Some(Hash::ZERO), ..report.branches[0].clone() };
+        if report.node >= 3 {
+            (branch.timeline, branch.witnessed, branch.rival) = (Hash::ZERO, Hash::ZERO, None);
+        }
+        report.branches.push(branch);
+    }
+    let empty = |fork: &Fork| Vec::from_iter(fork.timelines.iter().map(|it| it.is_empty));
+    let forks = Vec::from_iter(Fork::all_in(&reports, &[]).iter().map(empty));
+    assert_eq!(forks, [[false, false], [false, true]]);
+}
+
+#[test]
 fn no_timeline_is_said_to_lack_a_replica_while_a_node_may_yet_show_one() {
     let unplaced: fn(&mut FleetView) = |it| it.reports[0].branches.clear();
     let silent = |it: &mut FleetView| it.down = vec![it.reports.remove(0).node];

@@ -58,6 +58,27 @@ fn after_a_power_cut_the_operator_chooses_by_the_runbook() {
 }
 
 #[test]
+fn the_status_does_not_offer_to_keep_an_empty_ledger() {
+    let (desk, paid) = two_timelines();
+    let give_up =
+        |node| format!("quorate node --config net/nodes/{node}/node.toml --give-up-timeline");
+    desk.ok("quorate cluster down --dir net");
+    desk.ok("rm -r net/nodes/0/data && mv abandoned net/nodes/0/data");
+    desk.ok(&give_up(4));
+    desk.cluster().start_all().unwrap();
+    let is_known = "quorate fleet status > said; grep -q 'shards 0-3: FORKED' said && ! grep -q 'ask again' said";
+    desk.ok(&format!(
+        "for _ in $(seq 300); do {is_known} && exit; sleep 0.2; done; cat said; exit 1"
+    ));
+    let said = desk.read("said");
+    assert!(said.contains("into 2 timelines") && said.contains("empty on node 4"), "{said}");
+    assert!(said.contains("stop nodes 0,4 ") && !said.contains("stop nodes 0-3 "), "{said}");
+    desk.ok("quorate cluster stop --dir net 0 && quorate cluster stop --dir net 4");
+    desk.ok(&format!("{} && {} && quorate cluster up --dir net", give_up(0), give_up(4)));
+    assert_the_live_time_goes_on(&desk, &paid);
+}
+
+#[test]
 fn every_node_names_a_fork_in_which_one_side_gave_an_order() {
     let desk = treasury("--nodes 3 --shards 1 --threads 1");
     let copy = |to: &str| format!("for n in 0 1 2; do cp -a net/nodes/$n/data {to}$n; done");

@@ -133,6 +133,7 @@ impl Faults {
             };
             let choices = Vec::from_iter(sides.iter().filter(is_live));
             let Some(&&(_, kept)) = choices.choose(&mut world.rng) else { continue };
+            tracing::debug!(now = world.now(), shard, ?live, ?kept, ?branches, "chooses");
             self.summary.add("given_up", "forked", 1);
             for (id, _) in sides.iter().filter(|(_, timeline)| *timeline != kept) {
                 self.give_up_timeline(world, *id, shard);

@@ -13,7 +13,7 @@ pub fn describe(forks: &[Fork]) -> String {
     for fork in forks {
         // A node may be on the live side of one fork, and on the abandoned side of another.
         let only = if forks.len() > 1 { format!(" {}", list(&fork.shards)) } else { String::new() };
-        let (shards, count) = (numbered("shard", &fork.shards), fork.timelines.len());
+        let shards = numbered("shard", &fork.shards);
         if fork.timelines.is_empty() {
             let silent = numbered("node", &fork.silent);
             _ = writeln!(
@@ -23,10 +23,15 @@ pub fn describe(forks: &[Fork]) -> String {
             );
             continue;
         }
-        _ = writeln!(
-            text,
-            "  {shards}: FORKED into {count} timelines, and no node can tell which is live"
-        );
+        let (empty, timelines): (Vec<_>, Vec<_>) =
+            fork.timelines.iter().partition(|it| it.is_empty);
+        _ = match timelines.len() {
+            1 => writeln!(text, "  {shards}: FORKED, and the other side is empty"),
+            count => writeln!(
+                text,
+                "  {shards}: FORKED into {count} timelines, and no node can tell which is live"
+            ),
+        };
         let silent = [&fork.silent[..], &fork.later].concat();
         if !silent.is_empty() {
             let silent = numbered("node", &silent);
@@ -35,7 +40,7 @@ pub fn describe(forks: &[Fork]) -> String {
                 "    first start {silent} if you can, but never on an empty disk; that may end the fork"
             );
         }
-        for (number, timeline) in (1..).zip(&fork.timelines) {
+        for (number, timeline) in (1..).zip(timelines) {
             _ = writeln!(text, "    timeline {number} is on {}", numbered("node", &timeline.nodes));
             for epoch in timeline.epochs.iter().take(MOST_EPOCHS) {
                 let hash = &epoch.hash.to_string()[..12];
@@ -64,6 +69,10 @@ pub fn describe(forks: &[Fork]) -> String {
                 text,
                 "      to keep it, stop {rivals} and run there: quorate node --config FILE --give-up-timeline{only}"
             );
+        }
+        for side in empty {
+            let nodes = numbered("node", &side.nodes);
+            _ = writeln!(text, "    the ledger is empty on {nodes}, which is no timeline to keep");
         }
         let mut unknown = [&fork.unplaced[..], &fork.silent].concat();
         unknown.sort_unstable();
