@@ -298,7 +298,22 @@ For 2100021323 we first blamed the judge, which allows nothing for distance, and
 |---|---|---|---|
 | 2200002544 | Product, a wrong answer | A history named a loss that had not happened. A node was ready while a replica still said that it had lost its log | Mended, as [Y323](../consensus/bugs/y323-ready-while-it-still-admitted-a-loss.md) |
 | 3200000421, 3200000737 | Product | A pack that both stores had lost could not be made again, since the retention had dropped its first entries | Open, as [Y324](../storage/bugs/y324-a-lost-pack-that-the-retention-has-cut.md) |
-| 2200005034 | **Not traced** | After most of the fleet had gone back, a report was refused as `name_taken`. The checker knows that refusal only for a founding | Our guess is that a rival genesis had taken the name, which would make the refusal right |
+| 2200005034, and 9682 at `3f320da3` | Judge, and bad advice by the product | A report was refused as `name_taken`, which was true. After a fork the simulator's operator had kept an empty ledger, so the shard lost its committees, and one was founded anew. The judge allowed that refusal only after a wipe | The status offered the same choice, and is mended as [Y460](../consensus/bugs/y460-the-status-offered-an-empty-ledger.md). The judge allows the refusal after any loss of the whole fleet, but now only if it names another founding that was sent. Both seeds then pass |
+
+At `3f320da3`, seeds 2100002547, 2100021323, 2100007782 and 2000105842 pass. That says little, since their schedules have shifted.
+
+### The sweeps before the release
+
+Every seed from 3000000000 on has a shelf, damage and lost packs. The lower ones draw everything else.
+
+| Commit | Seeds | Ran | Failed |
+|---|---|---|---|
+| `3f320da3` | From 4100000000 | 1,500 | 3 |
+
+| Seeds | Whose fault | Cause | What became of it |
+|---|---|---|---|
+| 4100000647, 4100000782 | Product, a stall | Both stores lost a pack whose first entries a retention of 2 s then dropped, before the window had passed. We printed when each node dropped them. Every certificate was still given | Open, as [Y324](../storage/bugs/y324-a-lost-pack-that-the-retention-has-cut.md) |
+| 4100000704 | Judge | "Damage has cost a node its history". A node was removed and wiped, and its shards left it before it had copied their history. It lacked the same 18 entries before any damage was done | The judge passes over a removed node that lacked history beforehand, and the seed then passes. We did not trace why that node keeps its stale replicas |
 
 ## Three seeds of 0.4.0
 
