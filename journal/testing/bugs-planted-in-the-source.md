@@ -72,3 +72,17 @@ At `c86d8647`, 271 of the 274 listed tests caught their bug. In each of the othe
 | `timelines-hash-no-epoch` | The hash of opens, which also covers proposals. So the two rival proposals told the timelines apart | The test makes both proposals before the fork. Without the epoch in the hash, an abandoned approval then stands, so that guard is still needed |
 
 Each of the three now fails with its bug and passes without it.
+
+## The run for 0.11.0
+
+At `9a8eecaf`, 371 of the 378 listed tests caught their bug. Later defences hid the other seven. None showed a bug of the product, and no guard has become needless, since each defence leaves a case open.
+
+| Bug | What hid it | The case that catches it now |
+|---|---|---|
+| `timelines-announce-no-change`, `timelines-read-announces-nothing`, `timelines-never-save-a-mark`, `leased-expiry-leaves-no-trace` and `early-seal-is-shown-unannounced` | [The census](../consensus/bugs/y205-a-copy-only-extends-the-original.md). The copy ran for ten seconds, and the first census is due after five. That shows a fork whatever the original has stored | The same drills, with a copy that stops one second after its rotation. Under each bug that copy wins |
+| `expiry-is-not-witnessed` | Leases are taken ahead, so the test's expiry lay within one and never reached this guard | The shard is cut off from the fleet. Its first lease is never witnessed, so it takes no second. Under the bug, a decision past that lease reads `expired`, and is approved after a rollback |
+| `a-copy-passes-for-its-original` | The note of progress beside the node's list of peers. The old directory has fewer records than it names | The same move to new disks, with those notes deleted. They are not synced, so a power cut can lose them |
+
+The seven old tests stay as they were, since they now show that the defences work together. The list names the new ones in their place, and each of those fails with its bug and passes without it. Only these seven bugs were run again.
+
+The census and the note each have planted bugs of their own, which were caught. So a new guard that is well tested can still blunt the tests of older ones, and only a full run shows that.

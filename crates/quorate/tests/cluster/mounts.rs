@@ -305,6 +305,25 @@ fn the_originals_that_a_move_to_new_disks_left_under_mount_points_do_not_count()
     network.heal();
 }
 
+/// Those notes are not synced, so a power cut may take them. Only the tokens then tell the disks apart.
+#[test]
+fn nor_do_those_originals_count_once_the_notes_of_progress_are_lost() {
+    let network = Network::up(3, 3);
+    for id in 0..3 {
+        network.kill([id]);
+        run("cp", &["-a", "data", "disk"], &network.beside_data(id, ""));
+        network.swap_data(id, "disk", "mount-point");
+    }
+    network.heal();
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
+    network.kill(0..3);
+    run("sh", &["-ec", "rm -f nodes/*/*.progress"], network.dir.path());
+    (0..3).for_each(|id| network.swap_data(id, "mount-point", "disk"));
+    (0..3).for_each(|id| assert_eq!(network.inspect(id, "data")["verdict"], "older"));
+    network.start_and_wait_for_an_operator(&committees);
+}
+
 /// Like `rsync` without `--delete`, this leaves a disk's old token beside the new one.
 #[test]
 fn data_that_is_synced_back_onto_its_first_disk_counts_and_what_it_leaves_does_not() {

@@ -3,7 +3,7 @@
 mod leases;
 mod orders;
 
-use crate::items::{DAY_MS, FIVE, Item};
+use crate::items::{DAY_MS, FIVE, Item, outcome_of};
 use crate::script::Script;
 use quorate_core::Stop;
 use quorate_protocol::Choice::{Approve, Reject, Withdraw};
@@ -188,6 +188,25 @@ fn a_lost_expiry_is_not_approved_though_the_clocks_go_back_too() {
         assert_ne!(script.send(shard[0], item.vote(Approve)), Ok(Outcome::Approved));
         assert!(is_unknown(script.outcome(shard[0], &item)));
     }
+}
+
+/// The shard is cut off, so its first lease is never witnessed, and it takes no second.
+#[test]
+fn nor_is_one_that_no_lease_has_covered() {
+    let (mut script, shard) = shard_of_fifteen(1);
+    script.world.isolate(&shard);
+    let [_, item] = [200, 3000].map(|life_ms| script.open(shard[0], life_ms));
+    script.world.sleep(100);
+    let backups = script.back_up(&shard);
+    script.world.sleep(3000);
+    let shown = script.world.call(shard[0], item.reading()).map(outcome_of);
+    script.cut_power(&shard);
+    script.world.cuts.clear();
+    script.world.drop_frames();
+    script.skew(&script.others(&[]), -8000);
+    script.restore(&backups);
+    assert_eq!(script.send(shard[0], item.vote(Approve)), Ok(Outcome::Approved));
+    assert_ne!(shown, Ok(Outcome::Expired), "it has two outcomes");
 }
 
 /// The copy knows nothing of the generation that the first start began.

@@ -91,6 +91,15 @@ impl Script {
 
 impl Drill {
     fn run(self) {
+        self.run_with_a_copy_that_lasts(10_000)
+    }
+
+    /// A census would show the fork by itself, whatever the original has stored.
+    fn run_uncounted(self) {
+        self.run_with_a_copy_that_lasts(1000)
+    }
+
+    fn run_with_a_copy_that_lasts(self, last_ms: u64) {
         let rng = &mut SmallRng::seed_from_u64(self.seed);
         let mut scenario = Scenario::calm(self.nodes, 3, 1);
         scenario.tuning.always_seals = self.seals;
@@ -118,7 +127,7 @@ impl Drill {
         script.epoch = first_epoch;
         (0..self.copy_rotations).for_each(|_| script.rotate_apart(0, 2));
         script.go_on((0, self.copy_restarts));
-        script.world.sleep(10_000);
+        script.world.sleep(last_ms);
 
         // The copy has a minority of the disks.
         script.cut_power(&all);
@@ -209,5 +218,45 @@ fn no_random_copy_wins_over_a_seal_that_was_activated_before_its_announcement() 
         let (nodes, resumes) = (pick(rng, &[5, 7, 9]), rng.random_bool(0.3));
         let deed = pick(rng, &[Deed::Rotation, Deed::RotationInACrowd]);
         Drill { seed, nodes, deed, resumes, seals: true, copy_rotations: 1, copy_restarts: 0 }.run()
+    });
+}
+
+fn each_uncounted_drill(deed: Deed) {
+    for seed in 0..4 {
+        let (resumes, seals, copy_rotations, copy_restarts) = (false, false, 1, 0);
+        Drill { seed, nodes: 5, deed, resumes, seals, copy_rotations, copy_restarts }
+            .run_uncounted();
+    }
+}
+
+#[test]
+fn a_rotation_is_safe_from_a_copy_that_took_no_census() {
+    each_uncounted_drill(Deed::Rotation);
+    each_uncounted_drill(Deed::RotationInACrowd);
+}
+
+#[test]
+fn an_epoch_that_was_only_read_is_safe_from_a_copy_that_took_no_census() {
+    each_uncounted_drill(Deed::RotationThatIsOnlyRead);
+}
+
+#[test]
+fn a_withdrawal_is_safe_from_a_copy_that_took_no_census() {
+    each_uncounted_drill(Deed::Withdrawal);
+}
+
+#[test]
+fn a_leased_expiry_is_safe_from_a_copy_that_took_no_census() {
+    each_uncounted_drill(Deed::Expiry);
+}
+
+#[test]
+fn an_early_seal_is_safe_from_random_copies_that_took_no_census() {
+    super::random::play_each("0..40", |seed| {
+        let rng = &mut SmallRng::seed_from_u64(!seed);
+        let (nodes, resumes) = (pick(rng, &[5, 7, 9]), rng.random_bool(0.3));
+        let deed = pick(rng, &[Deed::Rotation, Deed::RotationInACrowd]);
+        Drill { seed, nodes, deed, resumes, seals: true, copy_rotations: 1, copy_restarts: 0 }
+            .run_uncounted()
     });
 }
