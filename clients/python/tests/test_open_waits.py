@@ -1,13 +1,14 @@
 """Bugs that are still open, and make a caller wait. Each test fails by raising `Waited`."""
 
+import json
 import threading
 import time
 from unittest.mock import patch
 
 import pytest
-from proxy import NOT_ADMITTED, honest, hurried, script
+from proxy import BUSY, NOT_ADMITTED, honest, hurried, script
 
-from quorate import Refused, Unknown
+from quorate import Refused, Unknown, to_json
 
 
 class Waited(AssertionError):
@@ -53,3 +54,35 @@ def test_a_read_soon_leaves_a_silent_node(proxy, proxied):
         is_over.set()
     if time.monotonic() - began > 2:
         raise Waited("it asked no other node for 2 s")
+
+
+@open_bug("M77")
+def test_a_chain_that_cannot_be_read_keeps_no_others_items_out_of_an_inbox(
+    proxy, client, committee, rotate, config, alice, bob, carol
+):
+    def notice(of):
+        certificate = of.certificate(of.open(b"due", alice, no_reference=True).id)
+        fields = {"open": certificate.open, "epoch": of.epoch.number, "epoch_hash": of.epoch.hash}
+        return {"decision": json.loads(to_json(fields))}
+
+    vault = client.found(committee.name + "v", config, [alice, bob, carol])
+    pinned = [proxy.client.committee(it.name, trusted=it.epoch) for it in (committee, vault)]
+    rotate()
+    notices = [notice(committee), notice(vault)]
+
+    def first_batch(unread):
+        def alter(path, answer):
+            if path.startswith("/v1/inbox?"):
+                return notices
+            return BUSY if f"/{unread}/chain" in path else answer
+
+        proxy.alter = alter
+        return next(proxy.client.follow_inbox([bob.public_key], pinned=pinned))
+
+    try:
+        with hurried(proxy):
+            batch = first_batch(committee.name)
+    except Unknown as failed:
+        assert len(first_batch("nobody")) == 2
+        raise Waited(failed.code) from failed
+    assert batch

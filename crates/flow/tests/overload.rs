@@ -350,6 +350,21 @@ fn stolen_time_refuses_nothing_of_a_surge_that_the_node_can_carry() {
 }
 
 #[test]
+#[should_panic(expected = "open bug K80: ")]
+fn nor_of_a_larger_one_whose_backlog_lies_in_the_sockets() {
+    let sockets = layouts().filter(|it| it.bottleneck == Bottleneck::Socket);
+    for (seed, layout) in (0..).zip(sockets) {
+        for share in [0.1, 0.3, 0.5] {
+            let stolen = thefts(seed, share);
+            let demand = |ms: usize| 0.75 * (1.0 - share) * [0.1, 1.0][ms / 10_000 % 2];
+            let all = play_on(layout, demand, |ms| Host::stolen_if(stolen[ms]));
+            let refused = total(&all, |it| it.refused);
+            assert!(refused == 0.0, "open bug K80: {layout:?} refused {refused} at {share}");
+        }
+    }
+}
+
+#[test]
 fn nor_does_it_hide_an_overload() {
     for (seed, layout) in (0..).zip(layouts()) {
         let stolen = thefts(seed, 0.3);

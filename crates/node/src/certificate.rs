@@ -234,4 +234,17 @@ mod tests {
             assert_eq!(checked.is_ok(), is_taken, "{case}");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "open bug Y385: ")]
+    fn with_no_list_of_authorities_a_successor_must_bring_its_intermediate() {
+        let intermediate = issued("R10", Some(&issued("root", None)));
+        let [running, whole] = [(); 2].map(|()| issued("node", Some(&intermediate)).0);
+        let dir = tempfile::tempdir().unwrap();
+        let is_taken =
+            |next| check_authority(&running, next, &dir.path().join("server.pem")).is_ok();
+        assert!(is_taken(&whole));
+        let bare = whole.strip_suffix(&intermediate.0).unwrap();
+        assert!(!is_taken(bare), "open bug Y385: no client can verify what it takes");
+    }
 }

@@ -72,6 +72,25 @@ fn the_files_only_address_outlasts_its_nodes_unless_it_was_their_own() {
     }
 }
 
+#[test]
+#[should_panic(expected = "open bug Z60: ")]
+fn two_balancers_outlast_their_nodes_too() {
+    let mut file = file("balancer:1");
+    let entry =
+        |id| NodeEntry { id, address: format!("balancer:{}", id % 2), ..file.nodes[0].clone() };
+    file.nodes = Vec::from_iter((0..4).map(entry));
+    let (mut routes, mut view) = (Routes::new(&file, None, 1), view(&file));
+    routes.adopt(&view);
+    (view.nodes[0].id, view.nodes[0].client_address, view.next_node) = (4, "new:1".into(), 5);
+    let tried = [(); 4].map(|()| {
+        routes.adopt(&view);
+        let address = routes.address(4).to_owned();
+        routes.turn_address(4);
+        address
+    });
+    assert!(tried.iter().any(|it| it.starts_with("balancer")), "open bug Z60: it dials {tried:?}");
+}
+
 #[tokio::test]
 async fn a_page_that_is_arriving_is_waited_for_until_it_stops() {
     const PATIENCE: u32 = 10;
@@ -204,6 +223,20 @@ async fn a_small_request_leaves_a_silent_node_however_often_it_has_moved() {
         assert_eq!(dispatcher.link(0).has_jobs(), stays);
         assert_eq!(dispatcher.doubts.holds(&open), !stays, "the copy that it left may yet arrive");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug Z82: ")]
+async fn so_does_a_large_one_while_another_node_answers() {
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut open = backlog::tests::open(0, Instant::now()).request.clone();
+    if let Request::Open(open) = &mut open {
+        open.body.payload = Payload(vec![0; SMALL_BYTES].into());
+    }
+    let mut dispatcher = with_moved_job(&mute, open);
+    dispatcher.link(1).vigil.note_heard();
+    wait_out_patience(&mut dispatcher);
+    assert!(!dispatcher.link(0).has_jobs(), "open bug Z82: it stays until the stream is closed");
 }
 
 /// More are submitted than the window takes, so that it is full of those that stay.

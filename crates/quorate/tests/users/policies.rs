@@ -394,3 +394,15 @@ fn an_open_says_what_it_pays_offline_and_warns_an_opener_whom_its_tier_refuses()
     let open = format!("{} --reference w-2 -y", PAY.replace("bot.key", "a.key"));
     desk.exits(0, &open, "WARNING: the gate will not pay it");
 }
+
+#[test]
+#[should_panic(expected = "open bug Z19: ")]
+fn such_an_opener_is_also_warned_as_he_signs_a_file() {
+    const WARNING: &str = "WARNING: the gate will not pay it";
+    let desk = vaults("");
+    desk.write("next.toml", policy("40 ETH").replace("] }\n", "], openers = ['bot'] }\n"));
+    desk.ok("quorate rotation propose v0 --approve -y -k a.key -k b.key --policy next.toml");
+    desk.ok(&format!("{} --reference w-1 --out open.json", PAY.replace(" -k bot.key", "")));
+    let said = desk.ok("quorate sign open.json -y -k a.key");
+    assert!(said.contains(WARNING), "open bug Z19: it says only {said}");
+}

@@ -259,6 +259,20 @@ async fn attestations_that_wait_for_a_shard_leave_room_for_their_credentials_ope
 }
 
 #[tokio::test]
+#[should_panic(expected = "open bug Y162: ")]
+async fn so_do_hundreds_of_them() {
+    let node = acme_with(json!({}), ServerLimits::default().within(512 << 20)).await;
+    node.mock.hold();
+    let (committees, decisions) = (vec![treasury()], vec![Id::ZERO; 64]);
+    let attest = Request::Attest { nonce: Nonce::ZERO, committees, decisions };
+    let relay = node.exchange_as(&token("acme")).await.unwrap();
+    admitted_on(&node, relay, attest, 300).await;
+    let opener = node.exchange_as(&token("acme")).await.unwrap();
+    let admitted = admitted_on(&node, opener, Request::Open(open(0).into()), 10).await;
+    assert_eq!(admitted, 10, "open bug Y162: reads that only wait keep opens out");
+}
+
+#[tokio::test]
 async fn whoever_takes_a_credential_past_twice_its_memory_closes_no_stoppers_connection() {
     let node = acme_with(json!({"memory_mib": 1}), ServerLimits::default()).await;
     node.mock.script(|request| (!request.is_governance()).then(|| counted(0)));

@@ -305,6 +305,29 @@ fn a_hundred_payers_get_whole_attestations_of_a_down_shard_and_hold_up_no_lone_r
     }
 }
 
+/// Payers attest so many committees of a down shard twice. Says whether the second time spares the ledger.
+fn are_remembered(count: usize) -> bool {
+    let (mut script, committees, asked) = stranded(count);
+    let read_cost = |it: &Script| it.world.core(asked).unwrap().witness().read_cost();
+    let [first, second] = [(); 2].map(|()| {
+        let before = read_cost(&script);
+        for (ticket, some) in (0..).zip(committees.chunks(attestation::MAX_ATTESTED)) {
+            let (nonce, committees, decisions) = (Nonce::ZERO, some.into(), Vec::new());
+            script.world.submit(asked, ticket, Request::Attest { nonce, committees, decisions });
+        }
+        script.world.sleep(2500);
+        read_cost(&script) - before
+    });
+    second < first / 20
+}
+
+#[test]
+#[should_panic(expected = "open bug Y161: ")]
+fn thousands_of_a_down_shards_committees_are_not_read_again_in_each_round() {
+    assert!(are_remembered(400));
+    assert!(are_remembered(3600), "open bug Y161: the rest are read at the ledgers' pace");
+}
+
 #[test]
 fn what_is_remembered_of_a_down_shard_does_not_outlast_a_rotation() {
     let (mut script, mut committees, asked) = stranded(2);

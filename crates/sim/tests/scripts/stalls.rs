@@ -326,6 +326,37 @@ fn references_do_not_wait_for_checkpoints_when_the_retention_drops_older_history
     }
 }
 
+/// The longest of 300 decisions with references, while each job for a checkpoint takes `lag_ms` longer.
+fn ms_of_a_reference_behind_checkpoints(state_bytes: u64, lag_ms: u64) -> u64 {
+    let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
+    scenario.tuning.state_bytes = state_bytes;
+    let mut script = Script::new(scenario);
+    for id in script.world.ids() {
+        script.world.machine(id).slow_lanes_ms.insert(Lane::Background, lag_ms);
+    }
+    let mut longest_ms = 0;
+    for number in 0..300 {
+        let began = script.world.now();
+        script.ended(0, &format!("w/{number}"), quorate_protocol::Choice::Approve);
+        longest_ms = longest_ms.max(script.world.now() - began);
+        if longest_ms >= 2000 {
+            break;
+        }
+        script.world.sleep(300);
+    }
+    longest_ms
+}
+
+#[test]
+#[should_panic(expected = "open bug J27: ")]
+fn references_do_not_wait_for_checkpoints_on_nodes_with_little_memory() {
+    assert!(ms_of_a_reference_behind_checkpoints(1 << 30, 700) < 2000);
+    assert!(ms_of_a_reference_behind_checkpoints(200 << 10, 0) < 2000);
+    let took_ms = ms_of_a_reference_behind_checkpoints(200 << 10, 700);
+    assert!(took_ms < 2000, "open bug J27: a decision took {took_ms} ms");
+}
+
 #[test]
 fn references_do_not_wait_if_every_replica_has_checkpoints_to_store() {
     let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };

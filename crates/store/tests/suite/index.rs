@@ -166,6 +166,29 @@ fn an_index_without_its_tables_is_completed_on_a_low_disk() {
     node.assert_finds(0..20 * PER_RUN, recurring);
 }
 
+#[test]
+#[should_panic(expected = "open bug E22: ")]
+fn so_it_is_with_under_half_of_the_reserve_free() {
+    const RESERVE: u64 = 8 << 20;
+    let is_completed = |free| {
+        let mut node = Node::new(1);
+        node.live(20, recurring).unwrap();
+        node.tables().iter().for_each(|(path, _)| node.disk.remove(path).unwrap());
+        node.disk.sync_dir(&format!("{DIR}.index")).unwrap();
+        let mut node = Node { is_low: true, ..node.restart() };
+        let options = Options { reserve_bytes: RESERVE, opening: node.disk.writes(), ..tiny() };
+        node.store = Store::open(Arc::new(node.disk.clone()), DIR, options).unwrap().0;
+        let wish =
+            IndexWish { namings: &[naming], after: 0, table_bytes: 3000, takes_as_whole: false };
+        node.store.want_index(GROUP, wish);
+        node.disk.set_capacity(node.disk.used_bytes() + free);
+        node.settle().unwrap();
+        node.store.index(GROUP).is_some()
+    };
+    assert!(is_completed(RESERVE * 3 / 4));
+    assert!(is_completed(RESERVE / 4), "open bug E22: references wait, though the index would fit");
+}
+
 fn upgrade_with_old_tables(is_low: bool) {
     const SECOND: u64 = 1 << 50;
     let mut node = Node::new(1);
