@@ -20,7 +20,7 @@ These are all the runs on the release build of `c86d8647`. They shared 32 cores 
 | `excuses`, three times | 754012 | 400,839 | 11 | 1 of 222 | None |
 | `seals` | 804777 | 123,219 | 2 | 1 of 122 | None |
 
-**So `audit/run` exited with 1 each time, and has yet to pass on this release.** We left its limits as they are. It should be run again on a quiet machine.
+**So `audit/run` exited with 1 each time, and has yet to pass on this release.** We left its limits as they are. It should be run again on a quiet machine. [A later run](the-audit-on-level-9.md#the-four-failed-runs-of-0100) found a cause in the check itself.
 
 - **Five waits were for the client to read thousands of items again.** HTTP took at most 0.2 s at the median meanwhile, and its gRPC streams up to 24 s. We got the same picture by starving only the client, on one shared core: 0.06 s and 10 s. One of the five had read 6,111 of 7,773 items when its time was up. A wait that runs out ends its cluster, so no cluster `seals` reached its last step on this build, and only the first met all its faults.
 - **One was for an executor to catch up with the load.** It paid 485 approvals in six runs, and each run found more that was held. One approval that it had yet to pay then counted as a breach of O.
