@@ -12,7 +12,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 
 | Id | What you see | Under | Has a test that is expected to fail |
 |---|---|---|---|
-| Y390, Y391 | Approvals read `interrupted` after a power cut with one disk of a copy that had removed or added nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |
+| Y390 | Approvals read `interrupted` after a power cut with disks of a copy that had removed nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | Y205 | A committee is at a copy's epoch, and its approvals read `interrupted`, after a power cut with one disk of that copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | Y267 | A copy's disk wins a shard after someone has asked for the fleet's status. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | Z35 | A revocation is undone after snapshots were put back on most nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
@@ -23,31 +23,29 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | K12 | A payment that its opener had withdrawn is opened again, and is paid. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | K33 | An approval is paid, although it rests on a key that has left and is reported as stolen. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | Z38 | Two fleets approve the same reference after a restore. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
-| Y111 | An executor or a library's feed pays lost approvals for a second or two, or up to 11 s on a slow link. It can also miss a freeze that was lost. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
+| Y111 | An executor or a library's feed pays lost approvals for a second or two, plus the time that the feed's last answer took, and at most 11 s. It can also miss a freeze that was lost. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | K22 | A decision that was withdrawn or stopped passes. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
-| Z53 | A payer of 0.9.0 pays an approval by a key that left in a freeze. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
+| Z53 | A payer of 0.9.0 pays an approval by a key that left in a freeze. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | No |
 | K26 | An approval of a timeline that you gave up still stands. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | K23 | A thief founds a lost committee again after a rollback to level 7. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
 | K30 | A thief is paid although a quorum once approved the revocation of that key. | [A payment is made twice, or should not be made](../../docs/known-issues.md#a-payment-is-made-twice-or-should-not-be-made) | Yes |
-| Y392 | A rotation executes although a veto was sent some seconds before its time lock ended. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
-| Y370 (K13) | A Python or TypeScript feed that allows gaps passes over an approval for good, and tells of a loss that there was not. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | Z50 | `verify` may call an edited export complete although an approval is missing. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
-| Y250 | `verify --at` does not say that an epoch may have been dated early. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | No |
+| Y250 | `verify --at` does not say that an epoch may have been dated early. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | Z6 | A payment reads `paid` or `failed` by a block that the chain has undone. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
-| Y373 | The relay logs no `ALARM` for an approval that is never paid. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
-| Y374 | The command line cannot approve, reject or withdraw an open decision, and its certificate may read `interrupted` although it can still pass. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | K108 | A node is both written off and revived, and its new machine stops. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
-| Y393 | After a power cut, `cluster revive` prints nothing and does not end. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | E42 | The fleet does not serve again after nodes were lost during a growth. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
+| Y449 | After a power cut with one disk of a copy, the fleet waits for good and never says `FORKED`. The status shows the copy's nodes, or fails with `old roster`. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | M63 | A shard with full disks takes no decisions, and does not free itself. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
+| Y400 | During an upgrade from 0.10.0, full disks keep out even a freeze. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | M86 | A shard stops after a power cut, and two nodes report the same damaged log entry. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Y330 | A replica whose checkpoints are all damaged does not start, and after a power cut its shard waits. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | K3 | A shard waits for one dead replica, although the other two are running. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | K74 | Opens and proposals wait while only a bare majority runs. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
+| Y448 | A time lock that is about to end stands still, although its shard serves. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | E22 | After the migration, a shard's opens and its reads by reference wait. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | K9 | Old outcomes stay `busy` after an archive file was damaged on every replica, although the shelf has their entries. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
-| Y372 | While both stores of the shelf are down, a signer votes on nothing new, in any of its committees. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Y321 | A prepared or reinstalled node that still runs 0.9.0 stays `down` beside upgraded nodes. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
+| Y446 | After a rebuild, one node stops with `this disk holds another timeline`, although no disk went back. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | Z74 | After a power cut just after `fleet add`, no shard serves, and a dead node can be neither written off nor revived. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Z2 | The gate's SoftHSM token no longer opens. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | Z7 | A stop is refused, while a thief shares your API token. | [It takes longer to stop a thief or a hostile member](../../docs/known-issues.md#it-takes-longer-to-stop-a-thief-or-a-hostile-member) | Yes |
@@ -65,7 +63,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | H14 | A shard uses more memory than its part of the budget. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | V12 | Votes wait for up to 3 s as an overload begins, and waits can stay high for five seconds after it. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y233 | As an overload begins, the slowest votes wait up to three times as long as in 0.10.0, and sometimes longer. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
-| Y376 | During a very large batch of opens, and for 15 s after it, a node refuses that credential's opens that have under six seconds to live. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
+| Y376 | During a very large batch of opens, a node refuses that credential's opens that have under six seconds to live. For 15 s after it, it refuses those with under two. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y240 | A Rust client gives up opens for up to ten round trips after an overload has ended, or longer if its shard used to be near. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | Y311 | In an overload, an open from Python or TypeScript waits for its whole timeout. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | V12 | A node refuses some opens of a load that it could carry. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
@@ -76,8 +74,10 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | Y183 | With thousands of nodes on one machine, a founding can take over a minute, and rival proposals hold requests up for half a minute. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | J23 | The inbox of a key that thousands of committees name is minutes late. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | M108 | An executor with a new state file refuses a new approval as older than that file. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
-| Y387 | After a restore, long proofs that run at once exit with 6. An epoch that is not proved before `close-proving` is lost. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
+| Y387 | After a restore, long proofs that run at once on starved nodes exit with 6. An epoch that is not proved before `close-proving` is lost. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| Y374 | The command line cannot approve an open decision or stop it by its reference, and a wallet's key cannot vote on it. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
 | Y385 | A reload takes a TLS certificate whose file lacks its intermediate, and clients then refuse the node. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| None | For about 30 s after a staggered start, `can-stop` says that rotations would stop, beside a healthy status. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
 | K47 | An honest decision is held for good. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | K15 | A committee is held for a key that never left. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | K103 | A committee reads `unknown` while its shard is down. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
@@ -88,6 +88,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | Z60 | A running client leaves its balancers, and dials nodes that it cannot reach. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
 | U3 | An executor takes a minute or more to find an approval. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
 | Y218 | Under a small quota, an executor pays slowly, and logs that a shard is slow to answer. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
+| Y420 | Under a quota of one to three requests a second, a Rust program's `Approvals` fails with `limit_reached` each time, and pays nothing of its backlog. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
 | T12 | A committee's first payment waits for up to a minute. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | E39 | A signer leaves other committees waiting behind one committee's decisions. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | M77 | A Python inbox gives nothing for a timeout and then raises an error, or a library's feed is late. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
@@ -108,7 +109,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | V18 | A request waits for 2.5 s, where the goal is 2 s. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | None | Requests wait for seconds, and shards have repeated elections, at only 250 decisions a second. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Z31 | A shard's log grows on every node, and the status says that a store lacks a pack. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
-| Y324 | The status keeps saying that no store has a good copy of a pack. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | No |
+| Y324 | The status keeps saying that no store has a good copy of a pack. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | K75 | A shard shelves nothing more, and its disks grow. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | Z76 | A replica stayed unsure for 150 s, once. | [What is only suspected](../../docs/known-issues.md#what-is-only-suspected) | No |
 
