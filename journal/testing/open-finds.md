@@ -35,8 +35,11 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.
 - Killing a founder early in its first start once stopped every shard until `--accept-empty`. A later tester killed one founder of three at nine moments, and stopped nothing.
 - [The testers of the last fixes](testing-level-9-and-its-mends.md#leads-that-nobody-has-followed) each saw something once, and did not trace it: a rekey that ended as `UNKNOWN`, a running node that was inspected as `list_is_older`, and a founding that waited for `--accept-empty`.
-- In seed 2200005034, a report was [refused as `name_taken`](open-seeds.md#the-sweeps-of-0110) after most of the fleet had gone back. Nobody has traced it. Seed 2000105842 fails by the fault of the judge of foundings, whose excuse for it was too wide. Nobody has traced seed 2100007782 either, which by its message is Y194, or replayed 2100021323 with the fix of Y193.
-- `an_abuser_of_a_running_cluster_needs_a_credential_of_its_own` [failed once on a loaded machine](bugs/y375-two-tests-failed-once-under-load.md), since it asserts a speed. Another test failed once for a cause that is not known, and the same file has it.
+- Seed 2000105842 failed by the fault of the judge of foundings, whose excuse for it was too wide. Nobody has traced seed 2100007782, which by its message is Y194, or replayed 2100021323 with the fix of Y193. All three now pass, but their schedules have shifted.
+- In seed 4100000704 at `3f320da3`, a removed node that was wiped while its shards left it kept stale replicas with no leader for good. No harm was seen, and nobody has traced it.
+- Rust's `Approvals` on a client without `outlasting_limits()` paid none of a backlog of 40 in 45 s, under a quota of one to three requests a second, when it was called again a second after each error (Y420). By reading, an error marks the committee silent, and `first_owed` then needs three requests in a row. Nobody has traced it, or compared it with 0.10.0.
+- For about 30 s after a staggered start, `can-stop` sometimes says that rotations would stop, beside a healthy status. The cause is probably stale suspicions.
+- A test of certificates [failed once](bugs/y375-two-tests-failed-once-under-load.md), and its message was lost.
 - The page still shows a raw message for a vote with a read-only token, and its search matches only prefixes (V27).
 - Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.
 - In a chain of three half-connected nodes, the middle one can make no fallback read (Q2). A fleet that an earlier release restored keeps the old names of its zones (A9).
@@ -66,7 +69,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - A sweep keeps waiting for a prepared node after its contact is dropped, until its leader restarts, since `Poll::named` only grows.
 - A patient leader's sweep [asks nodes directly](../fleet/bugs/y299-a-sweep-by-everyone-took-over-ten-seconds.md) only if at most four are unheard.
 - An order with no valid signature that enters at an empty node [still spares the nodes that it names](../consensus/bugs/y363-a-status-beside-an-empty-disk.md).
-- Cuts that each fall within a pause of the leader [may count for a time lock](../rules/bugs/y286-one-stuttering-node-stops-every-lock.md), as in 0.10.0. A stutter that misses under a sixteenth of the time slows a lock, and so does a leader whose own links lose packets.
+- A stutter that misses under a sixteenth of the time [slows a lock](../rules/bugs/y286-one-stuttering-node-stops-every-lock.md), and so does a leader whose own links lose packets.
 - In the first 2 s of a shard's outage, a connection with many requests for it [can still set a ceiling on opens](../speed/bugs/y386-a-dead-shard-passes-for-an-overload.md).
 - A deadline that fast clocks had allowed is still taken where only two replicas run and one stays fast (K43).
 - A retention's clock stops during its read of the roster at each step, which by calculation is a few percent across regions.
@@ -81,6 +84,29 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - At [the collector's window](../fleet/bugs/y280-three-waits-at-the-collectors-window.md), an expiry, or a revocation that does not freeze, still queues behind its shard's links.
 - A witness's store of over 5 GB is [still read without pause](../speed/bugs/y189-every-witness-reread-its-store-twice-a-minute.md), which 3,000 nodes would reach after about a week at the peak.
 - [C1, N1 to N3, P28 and Y15](../clients/payments-still-at-risk.md#limits-that-the-manual-states) are unchanged.
+
+## Leads of the release's testers
+
+[These testers](the-testers-of-the-release.md), and those who mended their finds, had no time for the following.
+
+### Seen, or known from reading
+
+- After a restore, a transfer that was open under the gate's old key read `unknown`, where the manual says `never`.
+- A window of the shelf under 30 s makes a quiet shard's status say that its log reaches far past the window.
+- [Y446](../consensus/bugs/y446-a-rebuild-that-one-node-took-stops-it.md) should also follow a write-off whose second round reached only one node. Under 0.10.0, Y443 should also disable the check for a split fleet.
+- To start a copy's newcomers on empty disks chooses the copy, as the status warns. After one unnoticed rollback across a change of the roster, with two nodes of five dead, that node is silent in the status until its disk is given up.
+- `can-stop --wipe` counts a disk that was accepted as empty once its replica is whole. `fleet status --via` an empty node has that node's old map.
+- A relay that is down from before an approval until after a backend's question never tracks it, and raises no alarm. Its search for stops believes an unsigned `past_retention`.
+- A [passing refusal](../payments/bugs/y411-a-passing-refusal-hid-stops.md) makes a webhook send `unread`, makes a watch give up pinning an epoch, and makes an export doubt that it is complete.
+- After a resume with memory, a lost approval that a library's payer owes reads `unsettled` until its time to submit has passed, and its committee's later approvals wait behind it.
+- In the simulator a region's loss takes 2.0 s, which is too near the goal for a test of V18 that must fail.
+- The independent check's wait for the executor [races the load's new holds](the-audit-on-level-9.md#the-four-failed-runs-of-0100). It does not check the ten reads a second that may pass a quota, and has no faults for level 9's own mechanisms.
+
+### Not tried by them
+
+- Clients' TLS, links with delay or little bandwidth, a change of a node's address, and roster news of over 1 MiB.
+- A record of the Rust library's `Approvals`, of the page, or of a fleet that is resumed from its memory. No recorded run loses the gate's record, pays tokens, shares limits or changes credentials.
+- The spare room of an upgraded node on ext4 or XFS, a real systemd or Kubernetes, the TypeScript client of 0.10.0, and upgrades across regions or of large fleets.
 
 ## Not tried
 

@@ -2,16 +2,18 @@
 
 > The open bugs in the order in which to take them, the promises that became narrower, and the checks that have not run.
 
-The [known issues](../../docs/known-issues.md) have the symptoms, a [table](known-issues-by-id.md) leads there from each id, and the [open finds](open-finds.md) have the leads. [The last testers](testing-level-9-and-its-mends.md) found new bugs in every group of fixes that they took. All testers and fixers were models.
+Level 9 is released with 0.11.0. A change to what nodes send, store or compute now needs level 10, and its stored data and signed bytes must stay readable.
+
+The [known issues](../../docs/known-issues.md) have the symptoms, a [table](known-issues-by-id.md) leads there from each id, and the [open finds](open-finds.md) have the leads. Second testers found new bugs in every group of fixes that they took, [at first](testing-level-9-and-its-mends.md) and [just before the release](the-testers-of-the-release.md). All testers and fixers were models.
 
 ## Open bugs
 
 | Kind | In order |
 |---|---|
-| Losses and wrong answers, with a fix left to try | Y390, Y391, Y392, Y370, K12, K33 at the gate, Y374, Y373, Z53's old payer, and what is left of Y267, Y205, Y111, Z6, Z35 and Y250 |
-| The same, past the bounds or with an argument that no cure exists | K2, Z4, Z38, Z50, K108, K4, K22 to K26, K30 |
-| Stalls that this level's fixes brought | Y393, Y372, Y387, Y376, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y241, Y161, Y162, Y218 and Y240 |
-| Other stalls | Y330, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
+| Losses and wrong answers, with a fix left to try | What is left of K33, Y205, Y111, Z6, Z35 and Y250 |
+| The same, past the bounds or with an argument that no cure exists | K2, Z4, Z38, Z50, K108, K4, K22 to K26, K30, and what is left of Y390, Y267, K12 and Z53's old payer |
+| Stalls that this level's fixes brought | Y448, Y449, Y500, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y374, Y376, Y387, Y241, Y161, Y162, Y218 and Y240 |
+| Other stalls | Y446, Y420, Y400 before `finish-upgrade`, Y330, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
 | A thief or a tenant delays the others | Z7, M119, M60, M103, M107, M110, H14, V10, W3, P45, J23, T12, E39 |
 | Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's return (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
 | Needless refusals and holds, and missing words | M22, Y371, Y385, M108, K47, K15, K103, K74, Z14, Z61, Z19 |
@@ -20,20 +22,15 @@ These have a next step that is already known:
 
 | Bug | Next step |
 |---|---|
-| [Y390](../consensus/bugs/y390-a-copy-that-changed-its-roster.md) | Hand out no ledger while the comparison shows a fork |
-| [Y392](../rules/bugs/y392-frozen-replicas-let-a-lock-beat-vetoes.md) | Undo Y287's excuse of a leader's pauses, unless a better rule is found |
-| [Y370](../clients/bugs/y370-a-damaged-proof-passes-for-a-gap.md) | Fetch the certificate by itself, and wait if that cannot be read either |
-| [Y372](../storage/bugs/y372-a-shelved-open-decision-stops-a-signer.md) | An entry that is `busy` must not fail the inbox's whole page |
-| [Y373](../payments/bugs/y373-no-alarm-for-an-approval-that-is-given-up.md) | Raise the alarm by the decision's outcome, and not by the gate's promise |
-| [Y374](../storage/bugs/y374-a-shelved-open-decision-cannot-be-withdrawn.md) | A rejection or a withdrawal must not need the payload, and a lost pack must not make an open decision `interrupted` |
 | [Y330](../storage/bugs/y330-damaged-checkpoints-kept-a-replica-closed.md) | Its fix lost a last copy, and was taken back. Keep the sound entries until they have been compared, or lend from the folder that was set aside |
-| [Y387](../serving/bugs/y387-proofs-at-once-time-out.md) | Hold proofs to no rate while proving is open |
 | [Y324](../storage/bugs/y324-a-lost-pack-that-the-retention-has-cut.md) | Let the shard list a new pack of the remaining entries, which would also mend Z31 |
-| [K12](../clients/wrong-payments-by-design.md#the-withdrawn-payment) | A withdrawal keeps its reference against the same payload, within its epoch |
-| [K33](../clients/bugs/k33-a-reported-leaver-was-paid.md) | Sign the reported keys in the attestation |
-| [Z53's old payer](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md) | The cure was built and reverted, since 12 fixed seeds never finish their upgrade. It needs a simulated operator who does, and a second reading of that |
-| [Y111](../clients/bugs/y111-payers-pay-on-after-a-resume.md) | One signature covers both the committee and the bookmark |
-| [K23](../rules/choices-past-the-bounds.md#a-wait-would-be-safe-and-is-not-given) | One condition in `check_stamp`, at the price of foundings during the upgrade |
+| [K33](../clients/bugs/k33-a-reported-leaver-was-paid.md) | The attestation now signs the reported keys. Let the other payers use that in place of their unsigned read |
+| [Y205](../consensus/bugs/y205-a-copy-only-extends-the-original.md#a-copy-that-stops-before-its-census) | A census every second was built and reverted for its cost. A rest that grows with the fleet would shorten the window of small fleets. Some window must stay |
+| [Z6](../payments/bugs/z6-wrong-answers-about-a-payment.md#the-walk-to-a-payment-of-any-age) | The walk to a payment of any age was built and reverted. Try a second provider, the chain's contract of recent hashes, or a relay that stores the blocks that it has proved |
+| [Y250](../clients/bugs/y250-verify-at-trusted-unsigned-gaps.md) | A second receipt over the table of dates, at the price of doubting every older export |
+| [Y446](../consensus/bugs/y446-a-rebuild-that-one-node-took-stops-it.md) | Let a rebuild take a turn, as a write-off does |
+| [Y500](../clients/bugs/y500-an-inbox-ends-at-a-thaw-while-the-stores-are-down.md) | Give the libraries' inbox a timer, and read the decision again later |
+| [Y111](../clients/bugs/y111-payers-pay-on-after-a-resume.md) | One signature covers both the committee and the bookmark, which would leave only the permit's second |
 | [Y194](two-late-locks-across-regions.md) | Log the step before a handover |
 | [M94](../fleet/bugs/m94-a-gate-is-slow-past-deaf-nodes.md) | Try the failed cure again, with the relay's suspicions kept apart from the host's |
 | Y198 | A refusal that says "revoked" could be final, since such a key never gets a seat again |
@@ -44,9 +41,8 @@ These have a next step that is already known:
 
 ### With no test that is expected to fail
 
-- Wrong answers and losses: Y390 to Y392, and the rest of Y250.
-- Stalls and refusals: Y393, the command line's part of Y374, Y324, Y371, Z2, Z76, Y234, and the rests of Y385, E22, J27, Y321, Y161, Y162, Y241, Y218, Y240, Z60, U3, M77 and Z19.
-- The rows of speed: Z80 to Z84, K78, K80, K81, V12's waits, V18, Y183 and lossy links. So is the console's part of Z61.
+The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y449, Y400, Y448, Y321, Z2, Y241, V12, Y376, Z83, Z80, Y183, Y387, Y374, Z61, U3, Y218, Y420, Y500, Z82, Z84, K78, K81, Z81, Y234, V18 and Z76. Lossy links and `can-stop` after a staggered start have neither an id nor a test. Y371 has no test either, nor have the causes that the tests of E22, K80 and Y205 leave out.
+Z53's row is the only wrong payment among them, and only released programs act in it.
 
 ### Only weighed on paper
 
@@ -54,25 +50,29 @@ No fix was built for these, so none counts as a real attempt that failed.
 
 | Bugs | The argument |
 |---|---|
-| K11, K12, K14, K18, K36, K42, K98 | [Payments that were called wrong by design](../clients/wrong-payments-by-design.md) |
-| K15, K23, K30, K47, K74, K103 | [Where waiting is safe in both executions](../rules/choices-past-the-bounds.md) |
+| K11, K14, K18, K36, K42, K98 | [Payments that were called wrong by design](../clients/wrong-payments-by-design.md) |
+| K15, K30, K47, K74, K103 | [Where waiting is safe in both executions](../rules/choices-past-the-bounds.md) |
 | K5, K41, K73 | [Where a wait was weighed](../storage/bugs/k41-waits-that-were-weighed.md) |
-| Z50, E39, T12, M108, Y194, Y324, Y387, and Y370 to Y374 | Each bug's own file |
+| Z50, E39, T12, M108, Y194, Y324, Y371, Y446, Y448, Y449, Y500, and the rest of Y250 | Each bug's own file |
 
-K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K104 were not taken up, and neither was [K112](open-finds.md#seen-but-with-no-test).
+K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K104 were not taken up, and neither was [K112](open-finds.md#seen-but-with-no-test). [K23's cure](../rules/choices-past-the-bounds.md) was built and reverted, since it stopped every founding of an upgrading fleet of 0.9.0.
 
 ## Promises that became narrower
 
 | Promise | What changed |
 |---|---|
-| D | Once a disk has run short, the payload and the certificate of a decision that has been open for longer than the shelf's window need a store ([Z40](../storage/bugs/z40-an-open-decision-filled-the-disks.md)). Before, that disk filled. With both stores down, a signer and the command line then fail too (Y372, Y374) |
+| D | Once a disk has run short, the payload and the certificate of a decision that has been open for longer than the shelf's window need a store ([Z40](../storage/bugs/z40-an-open-decision-filled-the-disks.md)). Before, that disk filled. With both stores down nobody can review it, so the command line cannot approve it (Y374), and a library's inbox can end at a thaw (Y500) |
 | The gate's `never` | A record that has replaced a lost one never vouches it ([Z4](../payments/bugs/z4-a-paid-reference-was-vouched-never-paid.md)). Its stopped and lapsed transfers read `unknown` for good |
 | Recovery with no operator | If most disks go back unnoticed and the power fails, a minority with the newest records [no longer heals the fleet by itself](../consensus/a-census-of-the-disks.md#cost) |
-| A member's power | Any one member can hold a leaver's unpaid approvals until a pardon ([K33](../clients/bugs/k33-a-reported-leaver-was-paid.md)) |
+| A member's power | Any one member can hold a leaver's unpaid approvals until a pardon ([K33](../clients/bugs/k33-a-reported-leaver-was-paid.md)). A vault's transfers then lapse at their deadline |
+| A time lock's end | It waits for as long as every majority of its shard includes a node that stutters ([Y448](../rules/bugs/y448-a-lock-waits-for-a-node-that-stutters.md)). In 0.10.0 a leader that stuttered did not stop it |
+| Foundings during an upgrade from 0.9.0 | A shard that has lost data or been restored takes none until `finish-upgrade` ([Z53](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md)) |
+| A minority of a copy's disks never wins | The promise now also needs most of the nodes that the copy kept, if it has removed some ([Y390](../consensus/bugs/y390-a-copy-that-changed-its-roster.md#what-is-left)), and the status may not say `FORKED` (Y449) |
 
 ## Fixes that no second tester has tried
 
-- The mends of what the second testers found: Y380 to Y383, Y386, and the age of a payer's answer about reports. At most their authors have rerun the testers' cases. Y380's test covers only its rule. A last tester had twenty minutes for Y286, Y287, Y323, Y360 to Y363 and Y385, and found Y390 to Y393.
+- The mends of what the release's last testers found, which are Y447 and the widening of Y445, and Y460. TypeScript was not run for Y370 or Y410, nor was Y111's shorter window on resumed machines.
+- The mends of what the earlier second testers found: Y380 to Y383, Y386, and the age of a payer's answer about reports. At most their authors have rerun the testers' cases. Y380's test covers only its rule. One tester had only twenty minutes for Y286, Y287, Y323, Y360 to Y363 and Y385, and found Y390 to Y393.
 - K17, K43's new wait, K100, K111, K117, Y257's vouchers, and the last mends of Y111 and Y112, which need a resume with memory.
 - Y260, Y261, Y231, Y290, K92, Y234, Y299, Y322, Y206, Y331, and Z60's balancer. No tester's report names Y105, V32, M126, E22, J27, Y173, Y174, K89, K99, Y305, Y306 or the reviews' new warnings as run either.
 - Y280 to Y282, and the collector's window itself, which need over 1,150 nodes.
@@ -80,6 +80,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 
 ## Changes that nobody else attacked on paper
 
+- The handover of a leader that stutters (Y392), the status's rule for an empty node (Y403), the split of an old spare file (Y400), and the brief opens that a calm node spares (Y376).
 - The mends of Y266 to Y268, which let only an order spare silent nodes, and the mark after an expiry (Y288).
 - The four ways of the soundings (Y286, Y287), the mends of the census (Y360 to Y363), readiness after a wipe (Y323), and Y380 to Y386.
 - The mends of the collector's window (Y280 to Y282), the wait of a deadline (K43), and a roll call's late answers (Y299).
@@ -106,18 +107,25 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 | The test of a disk that is full to the last byte | It no longer shows that a node gives its spare room back. Only the unit tests of `ballast.rs` do |
 | The veto's test of M119 | It allows a place of up to 16, where it allowed 9 |
 | The bench's checker | It excuses a quota's refusal even in a run with no quota |
+| The bench's test of an abuser | It lets a notice be late, and only demands that none is skipped ([Y375](bugs/y375-two-tests-failed-once-under-load.md)) |
+| Both checkers of references | They allow a retry with the same payload to get a withdrawn decision (K12) |
+| The simulator's founders | Once a founding is refused at level 7, its operator finishes the upgrade (Z53) |
+| Two of the simulator's judges | One allows a report's `name_taken` after any loss of the whole fleet, though now only for a founding that was sent. One passes over a removed node that [lacked history beforehand](open-seeds.md#the-sweeps-before-the-release) |
+| The test of Y387's rate | It checks when the rate applies, and runs no long proofs |
 
 ## Checks that have not run
 
-- `audit/run`, whose four failures on a busy machine are still not traced. It takes forty minutes of a quiet machine.
-- All the planted bugs together, `duplicates`, and a large sweep of seeds on the last fixes. [The last sweeps](open-seeds.md#the-sweeps-of-0110) ran before them. Nobody has confirmed that Y299's seed passes with its final fix.
+- `audit/run` on the last fixes. [It passed twice](the-audit-on-level-9.md) at `9a8eecaf`, and has no faults for level 9's own mechanisms.
+- All the planted bugs on the last fixes. [At `9a8eecaf`](bugs-planted-in-the-source.md#the-run-for-0110), seven of 378 were hidden by later defences, and only those seven ran again with their new tests.
+- A large sweep of seeds on the last fixes. The [large sweeps](open-seeds.md#the-sweeps-of-0110) ran long before them, and [the later ones](open-seeds.md#the-sweeps-before-the-release) are small. Y299's seed passes, but its schedule has shifted, so that does not confirm its fix.
+- `duplicates` has run once, and found 25 pairs, mostly of tests. Nobody has merged them.
 - Any run at scale since `72d05515`. So the costs of the census, of the soundings and of a starved leader's handover on a large fleet are only calculated.
-- A tester's record of clients' requests against every promise, after the last fixes.
+- A tester's record of clients' requests against every promise, after the last fixes. [The last record](the-testers-of-the-release.md#the-clients-and-connectors) is of `9a8eecaf`.
 - Nobody has read the change of `so_does_one_whose_repair_waits_for_a_replica_that_is_away` [but its author](three-scripts-and-their-seeds.md), as far as the testers' reports say.
 - V32, V33, K17, M126, Y105, Y197, Y206, Y214, Y280 to Y282, Y299, Y322, Y323 and Y331 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
-- The spare room on XFS, and with a spare file of 0.10.0.
+- The spare room on XFS. With a spare file of 0.10.0 it has run only on tmpfs.
 - The floods that found M60, since its checks have a rate.
-- No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate), though a tester did.
+- No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate), though testers did.
 - Five nodes beside 0.10.0 on a quiet machine, for their CPU. [The one comparison](../speed/what-a-wake-costs.md#five-nodes) could not show a difference under 15%. The peak has not been measured since the last fixes.
 - The gate's rate in a release build, now that its token signs three times for each transfer.
 - 3,000 nodes on one machine or on quiet ones. The comparison of ledgers (Y101) has not run by itself at that size, the census not at all, and dense soundings on at most 90 nodes.
@@ -127,18 +135,13 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 
 ## Tests that can fail now and then
 
-Two assertions of `missed` in the bench's tests [rest on time](bugs/y375-two-tests-failed-once-under-load.md), and one has failed once. They need a form that does not. A test of certificates has also failed once, and its message was lost.
+One assertion of `missed` in the bench's tests [rests on time](bugs/y375-two-tests-failed-once-under-load.md). It allows 8 s, and has never failed. A test of certificates has failed once, and its message was lost. The independent check's [wait for the executor](the-audit-on-level-9.md#the-four-failed-runs-of-0100) is a race.
 
 ## First cases that no longer run as written
 
-Every case that sets up a gate must now leave `keys` out of `gate.toml`, run `quorate-gate key` after `init`, and sign with `-k 'command:quorate-gate member'`. The case of Z53's feed must expect the reader to fail, and that of Y123 must refill the node as its log advises.
+Of 184 first cases, [55 need adapting](the-testers-of-the-release.md#the-first-cases), and then pass at `9a8eecaf`. No adapted copy has been seen to fail on the old code.
+
+Every case that sets up a gate must leave `keys` out of `gate.toml`, run `quorate-gate key` after `init`, and sign with `-k 'command:quorate-gate member'`. A mock relay's attestation must cover the decision, and its offer needs `next_nonce`. A mock of Ethereum must take a block's hash.
+The case of Z53's feed must expect the reader to fail, and that of Y123 must refill the node as its log advises.
 
 A case that puts back a snapshot from the same run, and wants it to go unnoticed, must also copy or delete `node.peers.progress`.
-
-Four of the vault's first cases passed when their own fix landed, and now stop before their verdict. They need adapting, and the seeded thief covers their rules meanwhile.
-
-| Case | Why |
-|---|---|
-| A retired node's receipt (Z1) | Its mock relay lacks the offer's `next_nonce` |
-| A slow clock pays after the deadline (Z9) | It waits 15 s for `paid` or `never`, and by reading a slow gate now says `never` later |
-| A stopped transfer, and an idle gate, after a rollback (Z10) | The nodes now refuse its snapshots (Z35) |

@@ -1,0 +1,100 @@
+# The testers of the release
+
+> Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found wrong payments in three narrow cases, and the last fixes brought two new bugs.
+
+All testers were models that had not written the code. They ran unchanged programs as separate processes, on a shared and busy machine. Their scripts are not kept, so each bug's file has its recipe. The first four ran at `9a8eecaf`, so **their records say nothing of the fixes that came after it.** Nor do [the independent check's](the-audit-on-level-9.md) first two runs. The leads that they had no time for are among the [open finds](open-finds.md#leads-of-the-releases-testers).
+
+## The core
+
+| Find | What it showed | Runs | Now |
+|---|---|---|---|
+| [Y443](../fleet/bugs/y443-the-rosters-news-could-not-be-read.md) | After an order of a shelf or of leading zones, old founders approved a payment by a revoked key, and a node that had been down never rejoined | 5 of 5 each | Mended |
+| [Y403](../fleet/bugs/y403-the-status-believed-a-phantom-replica.md) | After a power cut with a dead node and an empty disk, the status waited for the wrong thing | 3 of 3, and 2 of 2 | Mended |
+| [Y404](../fleet/bugs/y404-can-stop-overlooked-an-empty-disk.md) | `can-stop --wipe` counted a disk that was still empty | 4 of 4 | Mended |
+| [Y402](../fleet/bugs/y402-can-stop-released-a-needed-node.md) | `can-stop` released a removed node that a shard needed | Not given | Mended |
+| [Y446](../consensus/bugs/y446-a-rebuild-that-one-node-took-stops-it.md) | A node that alone took a rebuild later stopped as another timeline | 3 of 3 | Open |
+
+These held:
+
+- 51 of 56 recorded runs under load and faults, with 1 to 70 nodes, up to 48 shards, and clocks at 1970 and 2250. Two of the other five showed Y403. In three the rig was wrong: it took two zones for three, did not accept disks whose rollback was noticed, and did not excuse a later loss of a whole shard.
+- 104 of 122 random walks of an operator, with 2,945 steps and 1,846 power cuts. Thirteen of the others showed the finds above, and five were faults of the rig.
+- 34 lasting faults of a minority, among them black holes for large packets, forgotten connections, resets and 15% loss.
+- Time locks of 5 s ended within 15 s under 24 conditions on 9 and 42 nodes. With syncs of 300 ms or more they slow down or stand still, as in 0.10.0, and vetoes then take 3 s.
+- A committee of 1,000 members and 1,000 guardians came through wipes, a power cut, a shard's loss and a backup.
+
+## The clients and connectors
+
+This tester recorded what clients sent and got back, and judged the record against every promise.
+
+| Find | What it showed | Runs | Now |
+|---|---|---|---|
+| [Y410](../clients/bugs/y410-a-feed-paid-what-it-knew-was-lost.md) | Feeds that allow gaps gave 35 approvals that they knew were lost, and so one payment twice | Once in Python, once in TypeScript | Mended |
+| [Y411](../payments/bugs/y411-a-passing-refusal-hid-stops.md) | A refusal of two seconds made the relay skip stops, and one was paid after a restore | One reload hit in 1 run of 4. With reloads until one hit, 5 of 5 | Mended |
+| [Y445](../payments/bugs/y445-an-export-showed-a-failed-transfer-like-a-paid-one.md) | An export showed a failed transfer like a paid one | 2 of 2 | Mended |
+
+| Load | Runs | Requests | Faults and operations |
+|---|---:|---:|---:|
+| Raw requests | 20 | 510,627 | 492 |
+| Vaults, which paid 2,277 transactions | 16 | 19,802 | About 400 |
+| Watches, signers, payers and exports, with about 64,000 events | 16 | About 14,500 | About 600 |
+
+The judge of raw requests caught 63 of 63 planted lies in two records, and 62 in a third, which had only one place for the last lie. The other judges caught 80 of 80, 31 of 31 and 12 of 12. Two more runs of the last load were judged only afterwards, since the judge had crashed. Two runs for promise I got 17 stops and 17 removals through a flood.
+
+Apart from Y410, the tester traced every breach that a judge reported to its rig, and loosened these rules:
+
+- The old judge demanded that the executor pay an approval whose key had left and was reported. This release sets that aside. It is the only older rule that changed.
+- The new judges now allow that a proved loss interrupts older open decisions, that a watch which told of a gap need not tell an outcome again, and that a stop may end a second decision of a reference that was paid before a restore.
+
+The new load also failed to pardon `lost` after a restore, and was mended. The whole default check ran once. It exited with 1 for the first rule above, and missed the one lie. It was not run again as a whole.
+
+## The operator's tools and the upgrade
+
+This tester lost no confirmed data. Most of its finds concern state that an earlier release had left.
+
+| Find | What it showed | Runs | Now |
+|---|---|---|---|
+| [Y440](../payments/bugs/y440-an-upgraded-gate-signed-a-false-never.md) | An upgraded gate signed a false `never` of 0.10.0 anew | 3 of 3 | Mended |
+| [Y400](../storage/bugs/y400-an-upgraded-node-lost-its-spare-room.md) | An upgraded node lost its spare room to another program, and no freeze passed | 4 of 4, on tmpfs | Mended from level 9 on |
+| [Y401](../storage/bugs/y400-an-upgraded-node-lost-its-spare-room.md) | `finish-upgrade` ended a node with a full disk | 3 of 3 | Mended |
+| [Y444](../fleet/bugs/y444-a-revived-node-of-090-could-not-be-upgraded.md) | A revived or prepared node of 0.9.0 could not be upgraded | 3 of 3, and 2 of 2 | Mended |
+| [Y441](../fleet/bugs/y441-two-upgrade-steps-failed-as-written.md) | The manual's steps for a gate rotated nothing | 3 of 3 | Mended |
+| [Y442](../fleet/bugs/y441-two-upgrade-steps-failed-as-written.md) | The chart failed with `--reuse-values`, under the real Helm and a mock API server | 1 of 1 | Mended |
+
+These held:
+
+- Seven upgrades from 0.10.0 and two from 0.9.0, there and back and for good, with a shelf, a signer, an executor and old clients, under kills, wipes, pauses and power cuts. Each made four restores.
+- The gate's upgrade and its way back, with three runs under steady transfers and faults, two restores of an earlier backup, and a hundred vaults.
+- Ten runs of random procedures with a shelf, a short retention and tight disks, and three of an earlier tester's procedures.
+- 24 time locks across the upgrade, of which none ended early, and 23 of 24 mixes of releases. The other was Y444.
+
+Three random runs stopped on the status's note that a log reaches far past the window. The tester put that down to windows under the 30 s between idle checkpoints, and **let the note pass in later runs.** Two more ended on a `disk_full` that the rig had not expected.
+
+## The first cases
+
+A fourth tester ran the script of every earlier find that was kept, three times or more, on a release build. None showed a breach that the known issues lacked.
+
+| Scripts | Verdict |
+|---:|---|
+| 127 | Pass as written |
+| 39 | Pass once their gate has its key in its token |
+| 16 | Pass once they are adapted to another documented change. Four, for example, must now also put back or delete a node's note of its progress |
+| 2 | Fail as known issues: E42, and Z53's old payer, which was mended afterwards |
+
+What that does not show:
+
+- With only their setup adapted, five scripts passed although their trigger no longer reached the product, or only in part. They were adapted further, and still pass. The tester read the ends of most passing logs for this, and not of all.
+- No adapted copy ran on the old code, so none was seen to fail without its fix. A pass of a script that needs a race is weak evidence.
+- An earlier recording rig found no breach in its ten plans, four of them adapted. But its judge missed 1 of its 63 planted lies, that a revoked key's approval counts at once. The oldest rig no longer runs.
+- Fuzzers and measuring tools with no wrapper did not run.
+
+## The last fixes
+
+Two more testers then took the fixes of the nodes and of the payers.
+
+| Find | What it showed | Runs | Now |
+|---|---|---|---|
+| [Y447](../storage/bugs/y374-a-shelved-open-decision-cannot-be-withdrawn.md), from Y374's fix | An export with `--allow-gaps` failed, and a library's inbox ended at a thaw | 2 of 2 each | Mended |
+| [K12](../clients/bugs/k12-a-retry-undid-a-withdrawal.md), a way round | A rotation *before* the withdrawal also lets a retry open it again, and it was paid | 2 of 2 | Open, and the manual now says so |
+| [Y448](../rules/bugs/y448-a-lock-waits-for-a-node-that-stutters.md), from Y392's fix | A lock stands still while its shard needs a node that stutters | 3 of 3 | Open |
+| [Y449](../consensus/bugs/y449-a-copy-that-replaced-nodes-shows-no-fork.md), left by Y390's | The fleet waits for good, and never says `FORKED` | 6 of 6 | Open |
+| [Y500](../clients/bugs/y500-an-inbox-ends-at-a-thaw-while-the-stores-are-down.md), left by Y372's | A library's inbox ends at a thaw while both stores are down | 2 of 2 | Open |
