@@ -91,7 +91,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y172: cuts of under a second count for a lock](rules/bugs/y172-cuts-under-a-second-count-for-a-lock.md): Mended at level 9, and still in 0.10.0. A veto could lose while the links flapped quickly, which broke promise L.
 - [Y286 and Y287: one stuttering node stops every ending time lock](rules/bugs/y286-one-stuttering-node-stops-every-lock.md): Mended. The soundings brought it, so no release has it. It broke promise L and the rule that a minority's fault costs only time.
 - [Y320: after a short retention was raised, a fresh request read `past_retention`](rules/bugs/y320-a-raised-retention-forgot-what-never-ran.md)
-- [Y392: a lock runs on while all its replicas are frozen](rules/bugs/y392-frozen-replicas-let-a-lock-beat-vetoes.md): Open. The mend of Y287 excuses a leader's pauses, and so also the cuts that fall inside them.
+- [Y392: a lock ran on while all its replicas were frozen](rules/bugs/y392-frozen-replicas-let-a-lock-beat-vetoes.md): Mended. The first mend of Y287 brought it, so no release has it.
+- [Y448: an ending lock stands still while its shard needs a node that stutters (open)](rules/bugs/y448-a-lock-waits-for-a-node-that-stutters.md): The fix of Y392 brought it. It errs on the safe side, and stays because the other choice let a lock beat a veto.
 - [Z55: a deferred vote is misdated, and an old winner reads `interrupted`](rules/bugs/z55-a-misdated-vote-and-a-forgotten-winner.md): Fixed. An audit dated a decision too early if a deferred vote approved it. After a shard's loss, only the last 64 winners were found.
 - [Z72: across regions, neighbours' rotations stopped a time lock](rules/bugs/z72-neighbours-rotations-stop-a-time-lock.md)
 
@@ -162,7 +163,10 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y323: a node was ready while a replica still said that it had lost its log](consensus/bugs/y323-ready-while-it-still-admitted-a-loss.md)
 - [Y360 to Y362: the census raised two false alarms, and missed a copy](consensus/bugs/y360-faults-of-the-census.md)
 - [Y363: beside an empty disk, a status still let a copy win](consensus/bugs/y363-a-status-beside-an-empty-disk.md)
-- [Y390 and Y391: one disk of a copy that changed its roster wins](consensus/bugs/y390-a-copy-that-changed-its-roster.md): Open. The census does not protect the original from a copy that has shrunk or grown.
+- [Y390 and Y391: one disk of a copy that changed its roster won](consensus/bugs/y390-a-copy-that-changed-its-roster.md): The census now also protects the original from a copy that has shrunk or grown, unless the copy's disks are half of the nodes that it kept.
+- [Y446: a node that took a rebuild alone later stops as another timeline](consensus/bugs/y446-a-rebuild-that-one-node-took-stops-it.md): Open, and also in 0.10.0. It costs one node's disk, and the fleet goes on.
+- [Y449: a disk of a copy that replaced nodes stops the fleet, and shows no fork (open)](consensus/bugs/y449-a-copy-that-replaced-nodes-shows-no-fork.md): Nothing is lost, but neither the status nor `fleet recover` points to the way out. It is what the fix of Y390 and Y391 left.
+- [Y460: the status offered to keep an empty ledger](consensus/bugs/y460-the-status-offered-an-empty-ledger.md)
 - [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second was most likely a stall, which the test now allows for.
 
 ## The fleet
@@ -320,7 +324,13 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y299: a first sweep had not ended ten seconds after the last fault](fleet/bugs/y299-a-sweep-by-everyone-took-over-ten-seconds.md)
 - [Y321: a node of 0.9.0 that had never met its fleet could not be upgraded](fleet/bugs/y321-a-node-of-090-that-never-met-its-fleet.md)
 - [Y385: a true renewal by the same root was refused](fleet/bugs/y385-a-true-renewal-was-refused.md)
-- [Y393: `cluster revive` can hang beside accepted disks](fleet/bugs/y393-a-revival-hangs-beside-accepted-disks.md): Open. The mend of Y363 brought it. `fleet revive` with the file that the command leaves is the way out.
+- [Y393: `cluster revive` hung beside accepted disks](fleet/bugs/y393-a-revival-hangs-beside-accepted-disks.md)
+- [Y402: `can-stop` released a removed node that a shard still needed](fleet/bugs/y402-can-stop-released-a-needed-node.md)
+- [Y403: the status believed an empty node about shards that had left it](fleet/bugs/y403-the-status-believed-a-phantom-replica.md)
+- [Y404: `can-stop --wipe` overlooked a disk that still counted as empty](fleet/bugs/y404-can-stop-overlooked-an-empty-disk.md)
+- [Y441 and Y442: two upgrade steps failed as they were written](fleet/bugs/y441-two-upgrade-steps-failed-as-written.md): Both are mended, and no release has them.
+- [Y443: after an order of a shelf or of leading zones, no node could read the roster's news](fleet/bugs/y443-the-rosters-news-could-not-be-read.md): Mended. Release 0.10.0 has it too. It broke promises P1 and S with a minority of old disks, and stranded a node in plain use.
+- [Y444: a revived node that first ran 0.9.0 could not be upgraded](fleet/bugs/y444-a-revived-node-of-090-could-not-be-upgraded.md): Mended. It is what the fix of Y321 had left, and no release has it.
 - [Z33: a restored fleet could start empty and healthy](fleet/bugs/z33-a-restored-directory-was-marked-new.md)
 - [Z34: a restore refused a true chain](fleet/bugs/z34-a-restore-refused-a-true-chain.md)
 - [Z35: an old copy passed for the disk, and undid a revocation](fleet/bugs/z35-an-old-copy-passed-for-the-disk.md)
@@ -477,8 +487,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y330: damaged checkpoints kept a replica closed beside a whole shelf](storage/bugs/y330-damaged-checkpoints-kept-a-replica-closed.md): Open. A fix that had such a replica drop its log lost a last copy, and was taken back.
 - [Y331: a lender that could not read an old entry just then said that it lacked it](storage/bugs/y331-an-unread-entry-passed-for-lacking.md): The asker then believed its own entry, even a foreign one. The answer now ends before such an entry.
 - [Y371: a neighbour's decision breaks a quiet committee's series (open)](storage/bugs/y371-a-neighbours-decision-breaks-a-quiet-series.md): The fix of K96 holds only if the whole shard is quiet. Nothing is lost, and no export claims too much.
-- [Y372: one shelved open decision stops a signer while the stores are down (open)](storage/bugs/y372-a-shelved-open-decision-stops-a-signer.md): An inbox's page fails if one of its entries needs a store. The signer then votes on nothing new, in any of its committees.
-- [Y374: a shelved open decision cannot be withdrawn while the stores are down (open)](storage/bugs/y374-a-shelved-open-decision-cannot-be-withdrawn.md): The command line reads a decision before it votes. If the pack is lost, that read also calls an open decision `interrupted`.
+- [Y372: one shelved open decision stops a signer while the stores are down](storage/bugs/y372-a-shelved-open-decision-stops-a-signer.md): An inbox's page failed if one of its entries needed a store, and the signer then voted on nothing new. The shard now puts that decision off, and the stream is told of it once a store is back.
+- [Y374: a shelved open decision cannot be withdrawn while the stores are down](storage/bugs/y374-a-shelved-open-decision-cannot-be-withdrawn.md): The command line read a decision before it voted, and if the pack was lost, that read called an open decision `interrupted`. It now reads `on_hold`, and a rejection, a withdrawal or a stop needs no payload.
+- [Y400 and Y401: a full disk after an upgrade from 0.10.0](storage/bugs/y400-an-upgraded-node-lost-its-spare-room.md)
 - [Z30: A damaged base made a node drop its whole archive](storage/bugs/z30-a-damaged-base-dropped-the-archive.md)
 - [Z31: a backup deleted the last copy of what the shelf had lost](storage/bugs/z31-a-backup-deleted-the-last-copy.md)
 - [Z31, first half: Nodes dropped entries that both stores had lost](storage/bugs/z31-nodes-dropped-what-both-stores-had-lost.md)
@@ -567,7 +578,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y17: A credential for `treasury` also read `treasury2`](serving/bugs/y17-a-scope-covered-its-neighbours.md)
 - [Y161: honest payers use up the pace of the ledgers' reads](serving/bugs/y161-paced-reads-fail-while-a-shard-is-down.md)
 - [Y162: attestations that wait for a down shard fill a node](serving/bugs/y162-attested-decisions-fill-a-node.md)
-- [Y387: after a restore, honest proofs that run at once time out](serving/bugs/y387-proofs-at-once-time-out.md)
+- [Y387: after a restore, honest proofs that run at once time out](serving/bugs/y387-proofs-at-once-time-out.md): A front held long proofs to a rate, so those at the end of its line timed out. It now holds none while a restored fleet has yet to close proving.
 - [Z7: A thief with the backend's token kept out every stop](serving/bugs/z07-a-thief-kept-out-every-stop.md)
 - [Z56: One tenant stopped every node by reading a founding](serving/bugs/z56-reads-of-a-founding-stopped-every-node.md)
 - [Z57: Attestations of a down shard took a node past its memory, and stalled the sound shards](serving/bugs/z57-attestations-of-a-down-shard.md)
@@ -628,7 +639,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What a signer sees, and what a script is told](clients/what-a-signer-sees.md): True statements that misled a signer or a script, and what replaced them.
 - [When a keeper is killed](clients/when-a-keeper-is-killed.md): The executor is now a subreaper too, and ends what a killed keeper leaves. A payer's processes inherit a lock, so no executor starts beside one that survived both. A survivor that has also closed the lock's file was left (C7).
 - [Who could sign at a time](clients/who-could-sign.md): Why `--at` is an upper bound.
-- [Payments that were called wrong by design, decided anew](clients/wrong-payments-by-design.md): Of K11 and K12, one case is a bug and stays open: a retry opens again what its opener has withdrawn. The others are what the caller asked for. No code was changed.
+- [Payments that were called wrong by design, decided anew](clients/wrong-payments-by-design.md): Of K11 and K12, one case is a bug: a retry opens again what its opener has withdrawn. The others are what the caller asked for.
 
 ### Bugs
 
@@ -666,8 +677,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [E49: The pages showed old news as new](clients/bugs/e49-the-pages-showed-old-news.md)
 - [G9: any user could take the executor's lock](clients/bugs/g9-executor-lock-is-open-to-all.md)
 - [G9: Python refused a token file of two lines](clients/bugs/g9-python-token-file.md)
-- [K13: a balancer passes an approval off as gone](clients/bugs/k13-a-balancer-passes-an-approval-off-as-gone.md): A missing proof or a refusal was believed, and told as a gap. A reader now asks for a node's signature that the approval is gone. Open: a damaged proof still passes for a gap.
-- [K33: a key that was reported after it had left was paid](clients/bugs/k33-a-reported-leaver-was-paid.md): One report now holds the approvals that rest on such a key, in the executor, the libraries and the command line. The gate and the service do not hold them yet.
+- [K12: a retry opened again what its opener had withdrawn](clients/bugs/k12-a-retry-undid-a-withdrawal.md): From level 9 a withdrawal keeps its reference against the same payload, until the committee rotates. A retry that comes after a rotation still opens it again.
+- [K13: a balancer passes an approval off as gone](clients/bugs/k13-a-balancer-passes-an-approval-off-as-gone.md): A missing proof or a refusal was believed, and told as a gap. A reader now asks for a node's signature that the approval is gone.
+- [K33: a key that was reported after it had left was paid](clients/bugs/k33-a-reported-leaver-was-paid.md): One report now holds the approvals that rest on such a key, in the executor, the libraries, the command line and the gate. The service still calls them clear.
 - [K79: past the capacity, opens waited in the client until they were worthless](clients/bugs/k79-opens-wait-in-the-client.md): The Rust client kept opens behind all votes until its deadline. It now gives them up within a second, once a shard has fallen behind for 1.5 s. One hot committee still lets too many expire.
 - [K117: a true export could fail its verification](clients/bugs/k117-a-true-export-failed-its-verification.md): If the retention dropped a listed decision amid an export, and its date was ahead of the signed gap, the file looked forged. The exporter now writes nothing then, and says to export again.
 - [An executor that lost its pins paid nothing, and was healthy](clients/bugs/lead-executor-loses-its-pins.md)
@@ -862,13 +874,15 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y258: Python's `client.trust` forgot which nodes had left](clients/bugs/y258-pythons-trust-forgot-who-had-left.md): Three ways to verify a certificate in Python took an approval on a removed node's receipt. Each now knows the keys that have left.
 - [Y283 to Y285: three faults in the read of reports](clients/bugs/y283-three-faults-in-the-read-of-reports.md): The fix of K33 let a wait pay after a freeze, stopped distant payers, and missed `verify --approved`.
 - [Y311 and Y312: the Python and TypeScript clients wait long in an overload, and at a silent node](clients/bugs/y311-y312-python-and-typescript-wait-long.md): Open. They send a shed open again until their timeout (Y311), and take 3 s to leave a node that has fallen silent (Y312). Neither gives a wrong answer.
-- [Y370: a damaged proof passes for a gap (open)](clients/bugs/y370-a-damaged-proof-passes-for-a-gap.md): A balancer that damages an approval's proof, in place of stripping it, still makes a Python payer that allows gaps pass that approval for good.
+- [Y370: a damaged proof passes for a gap](clients/bugs/y370-a-damaged-proof-passes-for-a-gap.md): A balancer that damaged an approval's proof, in place of stripping it, made a Python payer that allows gaps pass that approval for good. The payer now fetches the certificate by itself, and never passes an approval that it cannot read.
 - [Y381: one passing refusal ended a TypeScript inbox](clients/bugs/y381-one-refusal-ended-a-typescript-inbox.md): The failure of a late committee's read was kept for ever. It now ends only the stream on which it came.
+- [Y410: a feed that allows gaps paid approvals that it knew were lost](clients/bugs/y410-a-feed-paid-what-it-knew-was-lost.md): Python's and TypeScript's feeds told of the loss, and on the same page handed over an approval that they had read before it. Such an approval is now owed, and is read again first.
+- [Y500: a library's inbox ends at a thaw while both stores are down (open)](clients/bugs/y500-an-inbox-ends-at-a-thaw-while-the-stores-are-down.md): It is what the fix of Y372 left. `quorate signer` goes on.
 - [Z1: A stopped decision was paid on the receipt of a node that had left](clients/bugs/z1-a-departed-nodes-receipt-was-paid.md)
 - [Z50: an edited export is called complete, though it lacks an approval](clients/bugs/z50-an-edited-export-lacks-an-approval.md): Fixed for a minority of wrong clocks. A list that was signed under one fast clock, beside one dead node, vouched for a time that had yet to come. It now signs the time of the log.
 - [Z51: an open that was called refused ran later](clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md): A client took its first attempt for the only copy, though a balancer may have repeated it. A stream now carries no write until it is too late to repeat the stream, and an answer over HTTP/1.1 shows whether anything has read it on the way.
 - [Z52: a payment began 3 s after a freeze](clients/bugs/z52-a-payment-after-a-stalled-volume.md): The volume of the executor's state stalled in the middle of a launch, after the permit's last check.
-- [Z53: a balancer hides an approval, and a payer of 0.9.0 pays a key that left](clients/bugs/z53-a-hidden-approval-and-an-old-payer.md): The feed's pages were not signed. Now a node signs each for its reader's query and nonce. Open: a committee that is stamped at level 7 misleads the payers of 0.9.0.
+- [Z53: a balancer hides an approval, and a payer of 0.9.0 pays a key that left](clients/bugs/z53-a-hidden-approval-and-an-old-payer.md): The feed's pages were not signed. Now a node signs each for its reader's query and nonce. A committee that was stamped at level 7 misled the payers of 0.9.0, so such a founding now waits for `finish-upgrade`.
 - [Z54: the page took a failed read for an empty list](clients/bugs/z54-the-page-took-a-failed-read-for-an-empty-list.md)
 - [Z58: the executor hung for good, in three ways](clients/bugs/z58-the-executor-hung-for-good.md): A launch could block the daemon's thread for ever, and not even SIGTERM ended it. Signers and watches had the same launch.
 - [Z59: a signer's backlog lets another committee's decisions expire](clients/bugs/z59-a-backlog-expires-other-decisions.md): A decision that had become late waited behind the timely ones of every committee. Committees now take turns. This was a regression of 0.10.0.
@@ -904,10 +918,13 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y304: the page's server did not resend a stop](payments/bugs/y304-the-pages-server-did-not-resend-a-stop.md)
 - [Y305: a promise of 0.10.0 was paid although its wait rested on a revoked key](payments/bugs/y305-a-promise-lost-its-approvers.md)
 - [Y306: a relay stayed with a node of 0.10.0](payments/bugs/y306-a-relay-stayed-with-a-node-of-0-10-0.md)
-- [Y373: no alarm for an approval that is given up (open)](payments/bugs/y373-no-alarm-for-an-approval-that-is-given-up.md): Under a record that has replaced a lost one, the relay misses its alarm if a backend's question ends the payment first.
+- [Y373: no alarm for an approval that is given up](payments/bugs/y373-no-alarm-for-an-approval-that-is-given-up.md): Under a record that had replaced a lost one, the relay missed its alarm if a backend's question ended the payment first. The alarm now goes by the decision's outcome.
 - [Y380: after a spell of fast clocks, the relay missed stops and called itself healthy](payments/bugs/y380-the-search-for-stops-went-blind.md): The search kept its place by the shard's clocks, and never moved it back. It now begins again when they have gone back.
 - [Y382: each vault fetched the same parents of the final block](payments/bugs/y382-each-vault-walked-the-same-parents.md): The cache of parents was filled only after each call. One vault now fetches a parent while the others wait.
 - [Y383: an old rejection closed its reference for good](payments/bugs/y383-an-old-rejection-closed-its-reference.md): The gate sealed `unknown` for a rejection that it could not vouch for. It now gives that answer and keeps nothing.
+- [Y411: a passing refusal made the relay skip stops for good](payments/bugs/y411-a-passing-refusal-hid-stops.md): The relay took any refusal of a certificate for its loss, even one of its token. It now passes over a stop only if the refusal says that it is gone.
+- [Y440: an upgraded gate signed a false `never` of 0.10.0 anew](payments/bugs/y440-an-upgraded-gate-signed-a-false-never.md): Mended. It broke promise G, and no release has it.
+- [Y445: an export showed a failed transfer like a paid one](payments/bugs/y445-an-export-showed-a-failed-transfer-like-a-paid-one.md): Mended.
 - [Z1: The gate paid a stopped transfer on a departed node's receipt](payments/bugs/z1-the-gate-paid-a-stopped-transfer.md)
 - [Z2: An interrupted `add` left an address that could not pay, or stopped the gate](payments/bugs/z2-an-interrupted-add.md)
 - [Z3: the advice for a hold paid twice](payments/bugs/z3-the-advice-for-a-hold-paid-twice.md)
@@ -987,7 +1004,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y233: in an overload, votes wait three times as long as in 0.10.0](speed/bugs/y233-votes-wait-longer-in-an-overload.md): Mended in part, with Y241. The votes of an overload's first opens still wait longer.
 - [Y234: a starved leader with little to do can stay for over eight seconds](speed/bugs/y234-a-starved-leader-with-little-to-do-stays.md): One likely cause is mended, but the long stay did not show again, with or without that. So it stays open.
 - [Y241: under a client of 0.10.0, overloaded nodes let decisions expire](speed/bugs/y241-an-old-client-drowns-new-nodes.md): If a host stole time from overloaded nodes, 10 to 20% of the decisions that they accepted from a Rust client of 0.10.0 expired. The overload lay in the client, behind its window, and the nodes now take a full window for a long wait. That ended the expiries in four real runs of five.
-- [Y376: a large batch on starved nodes keeps out brief opens (open)](speed/bugs/y376-a-large-batch-keeps-out-brief-opens.md): A batch's full window passes for an overload. The node then refuses that credential's brief opens until 15 s after the batch has ended.
+- [Y376: a large batch on starved nodes keeps out brief opens](speed/bugs/y376-a-large-batch-keeps-out-brief-opens.md): A batch's full window passes for an overload, and the node then refused that credential's brief opens for 15 s after the batch. A calm node now spares a connection's few brief opens. They are still refused during the batch.
 - [Y386: beside a dead shard, an idle node refused opens of sound shards](speed/bugs/y386-a-dead-shard-passes-for-an-overload.md)
 - [Z80: nearly every expiry makes every node sync](speed/bugs/z80-every-expiry-makes-every-node-sync.md): Fixed at level 9. A lease that was taken after an expiry seldom covered the shard's next one. At the peak, nodes with no replica took 67 of 98 cores.
 - [Z81: leaders hand over where all machines fare alike](speed/bugs/z81-leaders-hand-over-by-noise.md): A pressed leader picked whichever follower looked best at that instant. It now compares what has lasted.
@@ -1039,6 +1056,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Testing level 9, and then its mends](testing/testing-level-9-and-its-mends.md): Three testers took the whole system, and six more then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
 - [Tests and documents that gave way](testing/tests-that-gave-way.md): Which weakened tests and promises of 0.8.0 are restored, and what a second reader said of the tests that changed since.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
+- [The independent check on level 9](testing/the-audit-on-level-9.md): `audit/run` now passes. Two full runs made 3.9 million calls under 274 faults, and all 117 rules held. It found no bug in the service, and three in itself. One of those explains most of its failures on 0.10.0.
 - [The floor, stamps and signed reads on real processes](testing/the-floor-stamps-and-signed-reads-on-real-processes.md): A model that wrote none of these tried to break them from the manual, with the command line, release 0.9.0 and a relay of its own. It found no loss and no wrong payment, and two smaller faults.
 - [A second reading of the last changes in 0.8.0](testing/the-last-changes-of-080.md): Five late changes were read against the code that they replaced. We found no wrong answer, one needless refusal and one stricter read.
 - [The last check of release 0.8.0, by a model that wrote none of its features](testing/the-last-check-of-080.md): The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
@@ -1046,6 +1064,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The last cures of level 8, tried on real processes](testing/the-last-cures-on-real-processes.md): A model that wrote none of them tried the cures of C7, E33, M96, B13, B23, D2 and V27, and ran the older scripts that were left. It broke C7 in two ways, which are now mended, and saw one silent run of an executor that it cannot explain. The others held, but B23's last case was not reached.
 - [The scripts that first showed each bug, run on level 8](testing/the-older-cases-on-0100.md): On the release candidate, 76 of the 77 scripts that ran for the bugs of 0.8.0 exit with 0, and the other shows a known issue. So do 16 of 17 for the bugs of 0.9.0, and the other does once it takes the check's mended damage. None showed a loss, a wrong answer or a regression.
 - [The shelf, tried on real processes](testing/the-shelf-on-real-processes.md): A model that wrote none of the shelf killed its nodes, rolled them back and spoiled its stores. No answer was wrong. The scrubber never mended a pack that was cut to no bytes, so a second fault could lose it. `bbb3babc` has the fix.
+- [The testers of the release](testing/the-testers-of-the-release.md): Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found wrong payments in three narrow cases, and the last fixes brought two new bugs.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
 - [K106: three scripts that passed only with their own seed](testing/three-scripts-and-their-seeds.md): Two had shown faults of the nodes, which were mended without the list of finds being told. The third had a premise that held only by luck.
 - [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried the cure of M102 on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
@@ -1081,4 +1100,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y225: three checks of the gate had lapsed](testing/bugs/y225-three-checks-of-the-gate-had-lapsed.md): Fixed in the tests. Moving the gate's key into its token had left three facts untested. Restoring one showed a mistake in the seeded thief (Y226).
 - [Y232: nothing checked an open that the bench dropped](testing/bugs/y232-nothing-checks-an-open-that-the-bench-drops.md): The bench dropped an open that was not admitted, exited with 0, and did not check that the open had no effect. It now checks that, and says how many it dropped.
 - [Y310: the bench took a quota's refusals for broken promises](testing/bugs/y310-the-bench-took-a-quota-for-a-breach.md): On a credential with a quota, `quorate bench` reported violations that were none.
-- [Y375: two tests failed once each under load](testing/bugs/y375-two-tests-failed-once-under-load.md): One raced a node, and is mended. The other asserts a speed, and is unchanged.
+- [Y375: two tests failed once each under load](testing/bugs/y375-two-tests-failed-once-under-load.md): One raced a node, and is mended. The other asserted a speed, and no longer does.
+- [Y430: The audit's gRPC calls fell behind whenever its client was busy](testing/bugs/y430-the-audits-grpc-fell-behind.md): Fixed. gRPC finished one operation in each turn of the client's event loop, so the audit's waits ran out on a sound fleet.
+- [Y431: The audit's flood was no overload on a quiet core](testing/bugs/y431-the-audits-flood-was-no-overload.md): Fixed, by replacing the test. If the nodes carry the flood, the audit repeats it at three times the rate.
+- [Y432: The audit exceeded a quota with reads that may now pass it](testing/bugs/y432-the-audit-exceeded-a-quota-with-exempt-reads.md): Fixed. It uses pages of the feed, and the rule is the same.
