@@ -1,8 +1,10 @@
 """Bugs that are still open, and make a caller wait. Each test fails by raising `Waited`."""
 
+import itertools
 import json
 import threading
 import time
+from contextlib import closing
 from unittest.mock import patch
 
 import pytest
@@ -86,3 +88,37 @@ def test_a_chain_that_cannot_be_read_keeps_no_others_items_out_of_an_inbox(
         assert len(first_batch("nobody")) == 2
         raise Waited(failed.code) from failed
     assert batch
+
+
+@open_bug("Y500")
+def test_an_inbox_outlasts_a_thaw_at_which_a_held_back_decision_cannot_be_read(
+    client, committee, rotate, alice, carol
+):
+    """A node answers `busy` while only the shelf has that decision, and both stores are down."""
+    committee.open(b"shelved", alice, no_reference=True)
+    batches = client.follow_inbox([carol.public_key])
+    items = itertools.chain.from_iterable(itertools.islice(batches, 120))
+    shelved = next(items)
+    rotate(frozen=True)
+    [held] = client.batch([shelved.sign_vote("approve", carol)])
+    assert held.code == "held_back"
+    rotate(frozen=False)
+    later = committee.open(b"later", alice, no_reference=True)
+    attempt, refused = client.transport._attempt, []
+
+    def without_the_stores(node, path, *rest):
+        if shelved.id in path:
+            refused.append(path)
+            raise Unknown("busy", "busy")
+        return attempt(node, path, *rest)
+
+    with (
+        closing(batches),
+        patch.object(client.transport, "_timeout", 3),
+        patch.object(client.transport, "_attempt", without_the_stores),
+    ):
+        try:
+            assert later.id in (it.id for it in items)
+        except Unknown as failed:
+            assert refused
+            raise Waited(failed.code) from failed

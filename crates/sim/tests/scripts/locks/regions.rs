@@ -326,6 +326,24 @@ fn a_lock_runs_while_its_leader_stutters() {
     }
 }
 
+/// Every majority then has the node that stutters, whoever leads.
+#[test]
+#[should_panic(expected = "open bug Y448: ")]
+fn it_also_runs_if_a_follower_is_down_meanwhile() {
+    let late_ms = |paused_ms| {
+        let mut scenario = Scenario::calm(3, 3, 1);
+        scenario.tuning.heal_after_ms = 3_600_000;
+        let mut fleet = Stuttered::new(&scenario, 5000);
+        let leader = fleet.leader;
+        let down = *fleet.replicas.iter().rfind(|it| **it != leader).unwrap();
+        fleet.script.cut_power(&[down]);
+        fleet.late_ms(leader, Stutter::Pauses, (paused_ms, 150))
+    };
+    assert!(late_ms(0) < 12_000);
+    let late_ms = late_ms(600);
+    assert!(late_ms < 12_000, "open bug Y448: it is at least {late_ms} ms late");
+}
+
 /// What becomes of a late veto under Y172's cuts, while the leader is also paused for `paused_ms` in every `beat_ms`.
 fn is_vetoed_amid_cuts_and_pauses(paused_ms: u64, beat_ms: u64) -> bool {
     let Stuttered { mut script, replicas, leader, .. } =

@@ -479,6 +479,47 @@ fn nor_does_a_copy_win_that_has_most_of_the_nodes_that_it_kept() {
     assert!(!script.knows_no_fork(), "open bug Y390: the copy has won");
 }
 
+/// A copy of five nodes adds two, and removes these. Says whether any node shows a fork once its disk is on node 0.
+fn shows_the_fork_of_a_copy_that_removes(remove: &[NodeId]) -> bool {
+    let mut script = Script::new(Scenario::calm(5, 3, 1));
+    let (founders, originals) = (script.others(&[]), script.others(&[0]));
+    let disks = script.drill(&[0], false, |it| {
+        it.world.sleep(10_000);
+        let put =
+            (0..2).map(|_| quorate_sim::node(it.world.add_machine(founders.clone()))).collect();
+        it.order(0, Order::ChangeRoster { from_version: 0, put, remove: remove.into() }).unwrap();
+        it.rotate_apart(0, 2);
+        it.world.sleep(70_000);
+    });
+    script.cut_power(&[5, 6]);
+    let payment = script.approved(0);
+    script.cut_power(&founders);
+    originals.iter().for_each(|id| _ = script.world.forget_admitted(*id));
+    script.restore(&disks);
+    script.start(&originals);
+    script.world.sleep(60_000);
+    assert!(script.world.call(1, script.reading()).is_err(), "the fleet does not wait");
+    let is_shown = !script.knows_no_fork();
+
+    script.cut_power(&[0]);
+    script.world.forget_admitted(0);
+    script.give_up_shards(0, &[0]);
+    script.world.sleep(20_000);
+    assert_eq!(script.outcome(1, &payment), Ok(Outcome::Approved));
+    is_shown
+}
+
+/// The copy's disk refuses the nodes that it has removed, so those cannot object.
+#[test]
+#[should_panic(expected = "open bug Y449: ")]
+fn a_copy_that_has_replaced_nodes_shows_as_a_fork_too() {
+    assert!(shows_the_fork_of_a_copy_that_removes(&[]));
+    assert!(
+        shows_the_fork_of_a_copy_that_removes(&[3, 4]),
+        "open bug Y449: no node says why it waits"
+    );
+}
+
 /// Y363. The copy neither moves a shard nor rotates the fleet committee, but the fleet did so before it was copied.
 #[test]
 fn a_status_releases_nothing_of_a_copy_beside_an_empty_disk() {
