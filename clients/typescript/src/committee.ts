@@ -77,6 +77,8 @@ export class Committee {
   /**
    * Opens a decision. This is not a vote. If one that is open, approved or interrupted has the
    * reference, you are given that one, or the refusal `reference_taken` if it has another payload.
+   * So you are if it was stopped, or if its opener withdrew the same payload and the committee has
+   * not rotated since it opened.
    */
   async open(opening: Opening, opener: Signer, options?: Timed): Promise<Decision> {
     return orThrow((await this.openMany([opening], opener, options))[0]);

@@ -21,9 +21,29 @@ pub struct Settlement {
     /// Unless it is final, the next export asks about it again.
     #[serde(rename = "final")]
     pub is_final: bool,
-    /// That transaction has moved nothing.
-    #[serde(rename = "failed", default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_failed: bool,
+    /// Why that transaction does not count as a payment, if it does not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unpaid: Option<Unpaid>,
+}
+
+/// What the relay says of a final transaction, other than that it has paid.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unpaid {
+    /// It has moved nothing.
+    Failed,
+    /// The relay cannot judge what it has moved.
+    Unknown,
+}
+
+impl Unpaid {
+    /// The words for a report.
+    pub fn words(self) -> &'static str {
+        match self {
+            Self::Failed => "FAILED AND MOVED NOTHING",
+            Self::Unknown => "NOT KNOWN TO HAVE PAID",
+        }
+    }
 }
 
 /// All that is vouched for one reference.
@@ -33,8 +53,8 @@ pub struct Vouched {
     pub candidates: Vec<Landing>,
     named: Option<Landing>,
     is_settled: bool,
-    /// The relay says that its final transaction has moved nothing.
-    pub has_failed: bool,
+    /// Why its final transaction does not count as a payment, if it does not.
+    pub unpaid: Option<Unpaid>,
 }
 
 impl Vouched {
@@ -102,12 +122,12 @@ impl Ledger {
     /// Takes the relay's word, if it names a transaction that is vouched for. The files may come in any order, so
     /// nothing replaces a final word.
     pub fn settle(&mut self, word: &Settlement) {
-        let Settlement { reference, transaction, is_final, has_failed } = word;
+        let Settlement { reference, transaction, is_final, unpaid } = word;
         if let Some(known) = self.0.get_mut(reference).filter(|it| !it.is_settled)
             && let Some(named) = known.candidates.iter().find(|it| Some(it.hash) == *transaction)
         {
             (known.named, known.is_settled) = (Some(*named), *is_final);
-            known.has_failed = *is_final && *has_failed;
+            known.unpaid = unpaid.filter(|_| *is_final);
         }
     }
 

@@ -4,7 +4,7 @@
 //! nonce knows that the vault has paid nothing else.
 
 use quorate_client::Policies;
-use quorate_client::ledger::{Ledger, Settlement, Untaken, Vouched};
+use quorate_client::ledger::{Ledger, Settlement, Unpaid, Untaken, Vouched};
 use quorate_client::words::count;
 use quorate_crypto::Hash;
 use quorate_gate_api::{TransactionHash, Voucher, gates};
@@ -34,8 +34,8 @@ pub struct Answer {
     pub transaction: Option<TransactionHash>,
     /// Whether this can no longer change.
     pub is_final: bool,
-    /// Whether that transaction has moved nothing.
-    pub has_failed: bool,
+    /// Why that transaction does not count as a payment, if it does not.
+    pub unpaid: Option<Unpaid>,
 }
 
 /// The reference of an approval that a gate may have paid.
@@ -86,8 +86,8 @@ impl Payments {
         self.ledger.entries().iter().filter(|it| !it.1.is_final()).map(|it| it.0).collect()
     }
 
-    fn failed(&self) -> Vec<&Reference> {
-        self.ledger.entries().iter().filter(|it| it.1.has_failed).map(|it| it.0).collect()
+    fn unpaid(&self, why: Unpaid) -> Vec<&Reference> {
+        self.ledger.entries().iter().filter(|it| it.1.unpaid == Some(why)).map(|it| it.0).collect()
     }
 
     /// In words: how many approvals are linked, and then the nonces of each account.
@@ -112,9 +112,10 @@ impl Payments {
                 count(it, "transaction")
             )
         });
-        let failed = Some(self.failed().len()).filter(|it| *it > 0);
-        let failed =
-            failed.map(|it| format!("{} FAILED and moved nothing", count(it, "transaction")));
+        let unpaid = [Unpaid::Failed, Unpaid::Unknown].into_iter().filter_map(|why| {
+            let some = Some(self.unpaid(why).len()).filter(|it| *it > 0)?;
+            Some(format!("{} {}", count(some, "transaction"), why.words()))
+        });
         let nonces = accounts.into_iter().filter_map(|((chain, from), nonces)| {
             let (first, last) = (nonces.first()?, nonces.last()?);
             let missing = match (last - first).saturating_add(1) - nonces.len() as u64 {
@@ -123,7 +124,7 @@ impl Payments {
             };
             Some(format!("nonces {first} to {last} of {from} on chain {chain}{missing}"))
         });
-        [totals].into_iter().chain(not_final).chain(failed).chain(nonces).collect()
+        [totals].into_iter().chain(not_final).chain(unpaid).chain(nonces).collect()
     }
 }
 
@@ -136,7 +137,8 @@ impl Serialize for Payments {
             "vouched": vouched,
             "without_voucher": self.lacking(),
             "not_final": self.not_final(),
-            "failed": self.failed(),
+            "failed": self.unpaid(Unpaid::Failed),
+            "unknown": self.unpaid(Unpaid::Unknown),
         })
         .serialize(to)
     }

@@ -227,9 +227,8 @@ impl Sheet<'_> {
                     let others = merged.candidates.iter().filter(|other| **other != it);
                     content.extend(others.map(|it| format!(", or {}", it.hash)));
                 }
-                if merged.is_some_and(|it| it.has_failed) {
-                    content += ", FAILED AND MOVED NOTHING";
-                }
+                content
+                    .extend(merged.and_then(|it| it.unpaid).map(|it| format!(", {}", it.words())));
                 ("sign", content)
             }
         };

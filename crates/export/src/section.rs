@@ -155,11 +155,11 @@ impl<H: Host> Section<'_, H> {
                 reference: reference.clone(),
                 transaction: None,
                 is_final: false,
-                has_failed: false,
+                unpaid: None,
             };
             match answer {
-                Some(Answer { vouchers, transaction, is_final, has_failed }) => {
-                    word.has_failed = has_failed;
+                Some(Answer { vouchers, transaction, is_final, unpaid }) => {
+                    word.unpaid = unpaid;
                     (word.transaction, word.is_final) =
                         (transaction, is_final && !vouchers.is_empty());
                     for voucher in vouchers {

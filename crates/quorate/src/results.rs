@@ -111,7 +111,7 @@ pub fn print(session: &Session, done: &Done) -> Result<()> {
         }
         _ if done.outcome() == Some(Outcome::Interrupted) => "its outcome is `interrupted`",
         _ if done.first_opened().is_some() && done.outcome() == Some(Outcome::Withdrawn) => {
-            "it was stopped"
+            "it was withdrawn or stopped"
         }
         exit::UNKNOWN if done.first_opened().is_some() && done.votes.0.is_empty() => {
             "it was opened before, and that decision could not be verified"

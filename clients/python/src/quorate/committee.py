@@ -114,6 +114,8 @@ class Committee:
 
         `reference` is your own id for it. If a decision that is open, approved or interrupted has
         that, you are given that decision, or `ReferenceTaken` if it has another payload or rule.
+        So you are if that decision was stopped, or if its opener withdrew the same payload and the
+        committee has not rotated since it opened.
         It is required, unless you pass `no_reference=True`. A program that is then killed and run
         again makes two decisions, and both can be approved.
         `rule` names the rule that judges it, if the committee has rules.

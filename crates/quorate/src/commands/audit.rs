@@ -8,6 +8,7 @@ use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use quorate_client::Client;
+use quorate_client::ledger::Unpaid;
 use quorate_crypto::Hash;
 use quorate_export::{AllowedGaps, Answer, Coverage, Export, Host, Summary, dates};
 use quorate_policy::Policy;
@@ -89,7 +90,12 @@ impl Host for Desk<'_> {
         let transaction = voucher.as_ref().and_then(|it| Some(it.transaction?.hash));
         let other = voucher.filter(|it| !vouchers.contains(it));
         vouchers.extend(other);
-        Ok(Some(Answer { vouchers, transaction, is_final, has_failed: state == State::Failed }))
+        let unpaid = match state {
+            State::Failed => Some(Unpaid::Failed),
+            State::Unknown => Some(Unpaid::Unknown),
+            _ => None,
+        };
+        Ok(Some(Answer { vouchers, transaction, is_final, unpaid }))
     }
 
     async fn policy(&self, hash: Hash) -> Result<Arc<Policy>> {

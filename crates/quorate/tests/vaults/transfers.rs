@@ -41,7 +41,9 @@ fn a_token_is_paid_and_one_that_returns_false_is_reported_as_failed() {
 
     let relay = rig.relay_url();
     rig.desk.ok(&format!("quorate audit export v0 --out all.jsonl --csv all.csv --relay {relay}"));
-    rig.desk.exits(0, "quorate verify all.jsonl", "1 transaction FAILED and moved nothing");
+    rig.desk.exits(0, "quorate verify all.jsonl", "1 transaction FAILED AND MOVED NOTHING");
+    rig.desk.write("odd.jsonl", rig.desk.read("all.jsonl").replace(r#""failed""#, r#""unknown""#));
+    rig.desk.exits(0, "quorate verify odd.jsonl", "1 transaction NOT KNOWN TO HAVE PAID");
     let rows = rig.desk.read("all.csv");
     let failed = Vec::from_iter(rows.lines().filter(|it| it.contains("FAILED AND MOVED NOTHING")));
     assert!(failed.len() == 1 && failed[0].contains("w-2"), "{rows}");
