@@ -92,6 +92,7 @@ impl Client {
     ///
     /// It passes over all committees but the `pinned`. Get each from [`Reader::committee`], with the
     /// genesis that its members gave you: one that only the server has chosen is refused.
+    /// It [outlasts limits](Self::outlasting_limits), so a credential's rate only slows it.
     pub async fn approvals_of(
         &self,
         pinned: impl IntoIterator<Item = Committee>,
@@ -101,11 +102,13 @@ impl Client {
         let committees = Committees::to_pay(pinned).map_err(Refusal::invalid)?;
         let selection = Selection { proofs: true, times: true, ..selection };
         let options = FeedOptions { after: owing.after.clone(), ..FeedOptions::new(selection) };
-        let places = owing.places(self.network().await?.shards.len() as u32);
+        // One approval takes more requests than a small rate lets through at once.
+        let client = self.outlasting_limits();
+        let places = owing.places(client.network().await?.shards.len() as u32);
         let limits = PayerOptions { approvals_per_page: 1, allow_gaps: true };
         let committees = Arc::new(committees);
         let payer = Payer::new(&options, places, committees.clone(), limits);
-        let (reader, feed, began) = (self.reader(), self.feed(options).await?, Instant::now());
+        let (reader, feed, began) = (client.reader(), client.feed(options).await?, Instant::now());
         Ok(Approvals {
             reader,
             committees,

@@ -41,6 +41,6 @@ The feed's answer counted for a second plus five times what it took. Nobody had 
 | At 2 | 35 | Not run | 33 |
 
 The factor is now 2. At a round trip of 0.4 s an answer counts for 1.8 s in place of 3 s, and at 0.9 s for 2.8 s in place of 5.5 s. A factor of 1 would leave no room for the pause that the libraries make before their third try.
-By calculation, a payer that is over half a second from its nodes asks the feed about twice as often. `nor_does_one_on_a_slow_link_two_seconds_later` was expected to fail, and now passes at three round trips. It was not run on resumed machines.
+By calculation, a payer that is over half a second from its nodes asks the feed about twice as often. `nor_does_one_on_a_slow_link_two_seconds_later` was expected to fail, and now passes at three round trips. It was not run on resumed machines. [Later runs](y420-a-rust-payer-stalled-under-a-rate.md) measured what the factor costs on slow links.
 
 One signature over both the committee and the bookmark would leave only the permit's second. It was not built, since it changes the signed bytes that three clients verify.

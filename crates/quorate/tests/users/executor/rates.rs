@@ -2,8 +2,10 @@
 
 use super::{EXECUTOR, HELD, NOTHING, until, within};
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
+use crate::holds::chosen;
 use crate::new_values::serve_relay;
-use quorate_protocol::{Id, Request};
+use quorate_client::{Client, ClusterFile, Error, Turn};
+use quorate_protocol::{Failure, Id, Request};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -124,6 +126,33 @@ fn an_executor_pays_at_one_request_a_second() {
     until("it pays", || desk.paid() == ["first", "second"]);
 }
 
+/// Y420. One approval takes more requests than such a rate lets through at once.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rust_payer_pays_at_two_requests_a_second() {
+    let desk = treasury("--nodes 1 --shards 1");
+    let payloads = ["a", "b", "c", "d"];
+    payloads.iter().for_each(|it| _ = desk.approve("treasury", it, "alice bob"));
+    let pinned = [chosen(&desk, "treasury")];
+    limit_rate(&desk, 2);
+    let file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    let client = Client::new(&file, Default::default()).unwrap();
+    let approvals = client.approvals_of(pinned, Default::default(), Default::default());
+    let mut approvals = approvals.await.unwrap();
+    let mut paid = Vec::new();
+    let pay = async {
+        while paid.len() < payloads.len() {
+            match approvals.next().await {
+                Ok(Turn::Act(it)) => paid.push(it.open.body.payload.0.clone()),
+                // A busy machine lets permits lapse.
+                Err(Error::Failure(Failure::Unknown(_))) => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(300), pay).await.expect("it pays all");
+    assert_eq!(paid, payloads);
+}
+
 #[test]
 fn an_executor_pays_although_its_feeds_alone_would_take_its_whole_rate() {
     let desk = treasury("--nodes 1 --shards 64");
@@ -145,6 +174,38 @@ fn an_executor_pays_although_its_feeds_alone_would_take_its_whole_rate() {
         "its polls take every first try: {before}, then {more} refused"
     );
     assert!(executor.is_alive(), "{}", desk.read("notes"));
+}
+
+/// At one request a second, each of these requests is a second in which an approval may not be found.
+#[test]
+#[should_panic(expected = "open bug U3: ")]
+fn an_executor_needs_no_request_for_each_idle_shard() {
+    let desk = treasury("--nodes 1 --shards 64");
+    desk.approve("treasury", "first", "alice bob");
+    limit_rate(&desk, 1000);
+    let [named, all] = ["--committee treasury", ""].map(|options| {
+        desk.ok("rm -rf state.json* home/executors");
+        let before = counter(&desk, "requests");
+        assert_eq!(desk.execute(0, options, ""), ["first"]);
+        counter(&desk, "requests") - before
+    });
+    assert!(all < named + 32, "open bug U3: {all} requests, against {named} for one shard");
+}
+
+#[test]
+#[should_panic(expected = "open bug Y218: ")]
+fn an_executor_does_not_take_its_rate_for_a_slow_shard() {
+    const APPROVALS: usize = 20;
+    let desk = treasury("--nodes 1 --shards 1");
+    desk.execute(0, "", "");
+    (0..APPROVALS).for_each(|nth| _ = desk.approve("treasury", &format!("n{nth}"), "alice bob"));
+    limit_rate(&desk, 1);
+    desk.write("notes", "");
+    let _executor = Running::executor(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    let has_lapsed = || desk.read("notes").contains("is slow to answer");
+    let is_over = || has_lapsed() || desk.paid().len() == APPROVALS;
+    within(Duration::from_secs(300), "it has paid all, or a try lapses", is_over);
+    assert!(!has_lapsed(), "open bug Y218: {}", desk.read("notes"));
 }
 
 #[test]
