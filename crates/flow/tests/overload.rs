@@ -22,6 +22,8 @@ enum Bottleneck {
 enum Clients {
     Drop,
     RetryNewest,
+    /// They send their oldest open again, however often it is refused.
+    RetryOldest,
     /// They send any of their opens again at once, whatever its age.
     RetryBlindly,
 }
@@ -138,6 +140,7 @@ fn play_on(
         for nth in 0..tries.min(held.len()) {
             let at = match clients {
                 Clients::RetryBlindly => (ms * 7919 + nth * 104_729) % held.len(),
+                Clients::RetryOldest => 0,
                 _ => held.len() - 1,
             };
             let life_ms = LIFE_MS - (ms - held[at]);
@@ -190,12 +193,22 @@ fn an_overload_leaves_a_node_busy_and_quick_and_ends_with_its_cause() {
         let least_used = if layout.bottleneck == Bottleneck::Socket { 0.85 } else { 0.9 };
         let (most_settled, most_after) = match layout.clients {
             Clients::Drop => (80.0, 100.0),
-            Clients::RetryNewest => (100.0, 100.0),
+            Clients::RetryNewest | Clients::RetryOldest => (100.0, 100.0),
             Clients::RetryBlindly => (150.0, 150.0),
         };
         assert!(used > least_used && doomed < 0.001, "{figures}");
         assert!(worst < 1000.0 && settled < most_settled && after < most_after, "{figures}");
         assert!(refused_later == 0.0, "{figures}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug V12: ")]
+fn so_does_one_whose_clients_send_their_oldest_opens_first() {
+    for layout in layouts().map(|it| Layout { clients: Clients::RetryOldest, ..it }) {
+        let all = play(layout, |ms| if OVERLOAD.contains(&ms) { 3.0 } else { 0.5 }, |_| 1.0);
+        let used = total(&all[OVERLOAD], |it| it.taken) / layout.capacity / OVERLOAD.len() as f32;
+        assert!(used > 0.85, "open bug V12: {layout:?} uses {used} of the node");
     }
 }
 

@@ -152,11 +152,12 @@ fn its_votes_then_wait_hardly_longer() {
     assert!(moving < alone * 5 / 4, "open bug K79: {moving} ms against {alone}");
 }
 
-/// A client sends 100,000 long-lived opens through its window, and repeats those that are refused. Returns for how
-/// many milliseconds after the last was taken the idle node refuses another connection's opens that live for 5 s.
-fn brief_opens_refused_after_a_batch(stolen: usize) -> usize {
+/// A client sends 100,000 long-lived opens through its window, and repeats those that are refused. Another connection
+/// has opens that live for `life_s`. Returns whether the node would refuse one as the last of the batch is taken, and
+/// for how many milliseconds it then refuses them although it is idle.
+fn brief_opens_beside_a_batch(stolen: usize, life_s: u64) -> (bool, usize) {
     const READ_PER_MS: usize = 220;
-    let [long, brief] = [3600, 5].map(|s| NewWork::Open { life: Duration::from_secs(s) });
+    let [long, brief] = [3600, life_s].map(|s| NewWork::Open { life: Duration::from_secs(s) });
     let (start, mut node) = (Instant::now(), Opens::default());
     let at = |ms| start + Duration::from_millis(ms as u64);
     node.note_theft(stolen as u8);
@@ -175,17 +176,33 @@ fn brief_opens_refused_after_a_batch(stolen: usize) -> usize {
         }
         ms += 1;
     }
+    let is_refused_at_once = !node.admit(brief, true, |_| true);
     let is_refused = |ms: &usize| {
         node.advance(at(*ms), Duration::ZERO);
         !node.admit(brief, true, |_| true)
     };
-    100 * (ms..ms + RUN_MS).step_by(100).filter(is_refused).count()
+    (is_refused_at_once, 100 * (ms..ms + RUN_MS).step_by(100).filter(is_refused).count())
 }
 
 /// Y376.
 #[test]
 fn a_starved_node_takes_brief_opens_once_a_large_batch_has_ended() {
-    assert_eq!(brief_opens_refused_after_a_batch(0), 0, "a node that has its time refuses them");
-    let refused_ms = brief_opens_refused_after_a_batch(85);
+    assert_eq!(brief_opens_beside_a_batch(0, 5).1, 0, "a node that has its time refuses them");
+    let (_, refused_ms) = brief_opens_beside_a_batch(85, 5);
     assert!(refused_ms < 1000, "they are refused for {refused_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "open bug Y376: ")]
+fn it_also_takes_them_during_the_batch() {
+    assert!(!brief_opens_beside_a_batch(0, 5).0, "a node that has its time refuses them");
+    assert!(!brief_opens_beside_a_batch(85, 5).0, "open bug Y376: they are refused");
+}
+
+#[test]
+#[should_panic(expected = "open bug Y376: ")]
+fn after_the_batch_it_also_takes_opens_that_live_for_a_second() {
+    assert_eq!(brief_opens_beside_a_batch(0, 1).1, 0, "a node that has its time refuses them");
+    let (_, refused_ms) = brief_opens_beside_a_batch(85, 1);
+    assert!(refused_ms < 1000, "open bug Y376: they are refused for {refused_ms} ms");
 }

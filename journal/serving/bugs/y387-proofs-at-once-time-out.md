@@ -28,6 +28,6 @@
 | After | 1 | 2.0 | 0 |
 | After, beside a sweep of seeds on the same cores | 3 | 5.4 | 12 |
 
-**What is left.** In that last run, the proofs that passed took a minute. We take it that the starved nodes' checks alone outlasted the command's ten seconds, but ran no control under that load. Each failed proof passed when it was run again.
+**What is left.** In that last run, the proofs that passed took a minute. We take it that the starved nodes' checks alone outlasted the command's ten seconds, but ran no control under that load. Each failed proof passed when it was run again. `a_proof_goes_on_although_its_check_outlasts_a_timeout` in [`long_chains.rs`](../../../crates/quorate/tests/users/backup/long_chains.rs) is expected to fail. A relay stands for the slow check there, so it shows only that the command gives up.
 
 **Another cost of that rate,** which stays. A forged proof is charged its whole price, even on a fleet that was never restored. In one run, forged proofs on four connections to each node took a removal under the same token, in a committee of 12 P-256 keys, from 0.05 s to 1.2 s.

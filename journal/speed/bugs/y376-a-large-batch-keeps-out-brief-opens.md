@@ -16,7 +16,7 @@
 
 **Fix.** The rule lasts for 15 s because clients bring opens that have grown stale at other nodes. Those come by the thousand. So a node whose waits are short, and which has refused nothing for half a second, now takes a brief open from a modest connection, if it has two seconds to live. That is the allowance which already lets a small client past a ceiling: about 100 opens for a connection, and 150 a second in all.
 
-**What is left.** While the batch lasts, brief opens are still refused, since the node cannot tell whether their votes would come in time. So is an open with under two seconds to live, for the whole 15 s.
+**What is left.** While the batch lasts, brief opens are still refused, since the node cannot tell whether their votes would come in time. So is an open with under two seconds to live, for the whole 15 s. The last two tests of `windows.rs` show both, and are expected to fail.
 
 **Cost,** by calculation. Just after an overload, a node may take about 100 stale opens from each connection, and 300 in all. Each still has two seconds on a calm node.
 

@@ -20,7 +20,7 @@
 
 If the certificate reads so or gets no answer, `decision reject`, `withdraw` and `stop` read the decision's plain view. If that is open, they sign by its id, under the verified epoch, and warn that the payload cannot be read. A vote signs only the id and the epoch's hash.
 
-**What is left.** An approval needs the payload, by design. So does a wallet's key, which signs the payload itself. `stop --reference` does too, since only the certificate proves which decision has the reference.
+**What is left.** An approval needs the payload, by design. So does a wallet's key, which signs the payload itself. `stop --reference` does too, since only the certificate proves which decision has the reference. `an_open_decision_whose_payload_is_lost_can_be_stopped_by_its_reference` is expected to fail.
 
 **Cost.** While the stores are down, such a command first waits for its timeout. When no node answers at all, it now fails after two timeouts in place of one. An older release cannot read the file that `--out` writes for such a vote.
 

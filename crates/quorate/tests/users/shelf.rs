@@ -122,9 +122,8 @@ fn live_with_a_shelf(desk: &Desk, first: &str) {
     desk.ok("quorate fleet shelf verify --backup backup");
 }
 
-/// Y374. The relay answers as a node does once the shelf has lost an open decision's entry.
-#[test]
-fn an_open_decision_whose_payload_is_lost_can_be_ended_but_not_approved() {
+/// `relayed.toml` answers as a node does once the shelf has lost an open decision's entry. Carol may stop.
+fn treasury_that_loses_payloads() -> (Desk, tokio::runtime::Runtime) {
     let lose = |response: &mut pb::Response| {
         if let Some(Answer::Reply(pb::Reply { kind: Some(Kind::Certificate(_)), .. })) =
             response.answer
@@ -137,7 +136,27 @@ fn an_open_decision_whose_payload_is_lost_can_be_ended_but_not_approved() {
     desk.json(
         "quorate rotation propose treasury --stopper carol --approve -k alice.key -k bob.key",
     );
-    let _relay = serve_relay(&desk, "relayed.toml", |_| true, lose);
+    let relay = serve_relay(&desk, "relayed.toml", |_| true, lose);
+    (desk, relay)
+}
+
+#[test]
+#[should_panic(expected = "open bug Y374: ")]
+fn an_open_decision_whose_payload_is_lost_can_be_stopped_by_its_reference() {
+    let (desk, _relay) = treasury_that_loses_payloads();
+    let [(control, why), (code, said)] = ["net/cluster.toml", "relayed.toml"].map(|file| {
+        let reference = format!("--reference {}", &file[..3]);
+        desk.json(&format!("quorate decision open treasury pay {reference} -k alice.key"));
+        desk.run(&format!("quorate decision stop treasury {reference} -k carol.key -y -c {file}"))
+    });
+    assert_eq!(control, 0, "{why}");
+    assert!(code == 0, "open bug Y374: {said}");
+}
+
+/// Y374.
+#[test]
+fn an_open_decision_whose_payload_is_lost_can_be_ended_but_not_approved() {
+    let (desk, _relay) = treasury_that_loses_payloads();
     for (command, keys, outcome) in [
         ("withdraw", "-k alice.key", "withdrawn"),
         ("stop", "-k carol.key", "withdrawn"),

@@ -699,3 +699,18 @@ tiers.large = { up_to = ["40 ETH"] }
   assert.match(shown, /This hold never ends.* only if `quorate payment` verifies/);
   assert.doesNotMatch(shown, /new reference/);
 });
+
+// This test must fail, and only with the message that names its bug.
+void test("a change of policy shows what changes", async () => {
+  await write("loose.toml", (await read("vault.toml")).replace("500 ETH", "5000 ETH"));
+  const members = ["alice.pub", "bob.pub", "carol.pub", "--rotation-threshold", "2"];
+  const terms = ["--rule", "large=1 of bob; 1 of carol", "--policy", "vault.toml"];
+  await as("alice bob carol", "committee", "found", "loosened", ...members, ...terms);
+  await propose("alice", "loosened", "--policy", "loose.toml");
+  await visit("committees/loosened");
+  await follow(item("new policy").getByRole("link", { name: "Proposal" }));
+  const shown = await textOf(main);
+  assert.throws(() => {
+    assert.match(shown, /5,?000 ETH/, "open bug Z61: it shows two hashes");
+  }, /open bug Z61: /);
+});

@@ -112,3 +112,16 @@ fn a_leader_with_little_to_do_sits_out_a_stall_on_a_quiet_fleet_but_not_a_starva
     assert_eq!(fleet.elections_in(3000, 10, |_| 0..=5), 0);
     assert_eq!(fleet.elections_in(3000, 10, starving), 1);
 }
+
+/// Every host steals as much, but a loop notices that only while it is awake, and a leader's is so more often.
+#[test]
+#[should_panic(expected = "open bug Z81: ")]
+fn no_leader_hands_over_for_theft_that_its_followers_only_sleep_through() {
+    let (mut fleet, mut elections) = (Fleet::new(), 0);
+    for _ in 0..15_000 / STEP_MS {
+        let leaders = Vec::from_iter(fleet.script.world.ids().filter(|id| fleet.leads(*id)));
+        let waiting = |id| if leaders.contains(&id) { 30..=60 } else { 5..=20 };
+        elections += fleet.elections_in(STEP_MS, 8, waiting);
+    }
+    assert!(elections == 0, "open bug Z81: {elections} elections in 15 s");
+}

@@ -33,11 +33,15 @@ fn open_for_expiry(script: &mut Script, seconds: u64) -> Vec<(u64, Item)> {
 
 /// How often the median node with no replica syncs in that time.
 fn syncs_in(script: &mut Script, span_ms: u64) -> u64 {
+    syncs_during(script, |it| it.world.sleep(span_ms))
+}
+
+fn syncs_during(script: &mut Script, work: impl FnOnce(&mut Script)) -> u64 {
     let is_idle = |id: &NodeId| script.world.metrics(*id).unwrap().shards == 0;
     let idle = Vec::from_iter(script.world.ids().filter(is_idle));
     let synced = |script: &Script, id| script.world.core(id).unwrap().witness().store().durable();
     let before = Vec::from_iter(idle.iter().map(|id| synced(script, *id)));
-    script.world.sleep(span_ms);
+    work(script);
     let since = |(id, before): (&NodeId, u64)| synced(script, *id) - before;
     let mut syncs = Vec::from_iter(idle.iter().zip(before).map(since));
     syncs.sort_unstable();
@@ -58,6 +62,16 @@ fn a_witness_syncs_under_twice_a_second_for_all_expiries_and_never_for_an_idle_s
     script.open(0, DAY_MS);
     script.world.sleep(70_000);
     assert_eq!(syncs_in(&mut script, 10_000), 0);
+}
+
+/// Each rotation makes every node sync, which is also why a storm of them holds up other writes (Z83).
+#[test]
+#[should_panic(expected = "open bug Z80: ")]
+fn a_witness_does_not_sync_for_every_rotation() {
+    const ROTATIONS: u64 = 10;
+    let mut script = large_fleet();
+    let syncs = syncs_during(&mut script, |it| (0..ROTATIONS).for_each(|_| _ = it.rotate(0)));
+    assert!(syncs < ROTATIONS, "open bug Z80: {syncs} syncs for {ROTATIONS} rotations");
 }
 
 #[test]
