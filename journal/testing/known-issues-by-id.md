@@ -6,9 +6,9 @@
 
 **The choice.** Each row now has a symptom, a cause, a way round and a test, and the rows are grouped by symptom, worst first. The ids stay in the tests, as `open bug ID`, and in the names of the journal's files. When you add or mend a known issue, change this table too.
 
-Y205 is what is left of [Y101](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left). Y194 is in [two late locks](two-late-locks-across-regions.md), K78 in [the shelf's entry](../speed/the-shelf-at-the-peak.md), and K81 in [the mark's](../speed/the-mark-in-the-second-wave.md). K15, K23, K30, K47, K74 and K103 [share a file](../rules/choices-past-the-bounds.md), and Y420 is among the [open finds](open-finds.md#seen-but-with-no-test). Where a bug's own file calls it mended, its row is what the fix left.
+Y205 is what is left of [Y101](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left). Y194 is in [two late locks](two-late-locks-across-regions.md), K78 in [the shelf's entry](../speed/the-shelf-at-the-peak.md), and K81 in [the mark's](../speed/the-mark-in-the-second-wave.md). K15, K23, K30, K47, K74 and K103 [share a file](../rules/choices-past-the-bounds.md). Where a bug's own file calls it mended, its row is what the fix left.
 
-Where a row had no way round, it has the one that the manual or the bug's own entry gives, or says that none is known. The test in M22's row shows only its second cause, that in Y205's row only the resumed copy, that in E22's only the low disk, and that in K80's only the stolen time.
+Where a row had no way round, it has the one that the manual or the bug's own entry gives, or says that none is known. The test in M22's row shows only its second cause, that in Y205's row only the resumed copy, that in E22's only the low disk, and that in K80's only the stolen time. Y374's shows only the stop by reference, Z84's only the wait for every node, and that of V12's waits only the client that resends its oldest first. The storm's row has Z80's test, which shows their common cause. The tests of Z81 and Y387 assume the probable cause.
 
 | Id | What you see | Under | Has a test that is expected to fail |
 |---|---|---|---|
@@ -34,14 +34,14 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | Z6 | A payment reads `paid` or `failed` by a block that the chain has undone. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | K108 | A node is both written off and revived, and its new machine stops. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | E42 | The fleet does not serve again after nodes were lost during a growth. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
-| Y449 | After a power cut with one disk of a copy, the fleet waits for good and never says `FORKED`. The status shows the copy's nodes, or fails with `old roster`. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
+| Y449 | After a power cut with one disk of a copy, the fleet waits for good and never says `FORKED`. The status says that running nodes do not answer, or fails with `has an old roster`. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | M63 | A shard with full disks takes no decisions, and does not free itself. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
-| Y400 | During an upgrade from 0.10.0, full disks keep out even a freeze. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
+| Y400 | Before `finish-upgrade`, full disks can keep out even a freeze, as in 0.10.0. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | M86 | A shard stops after a power cut, and two nodes report the same damaged log entry. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Y330 | A replica whose checkpoints are all damaged does not start, and after a power cut its shard waits. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | K3 | A shard waits for one dead replica, although the other two are running. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | K74 | Opens and proposals wait while only a bare majority runs. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
-| Y448 | A time lock that is about to end stands still, although its shard serves. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
+| Y448 | A time lock that is about to end stands still, although its shard serves. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | E22 | After the migration, a shard's opens and its reads by reference wait. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | K9 | Old outcomes stay `busy` after an archive file was damaged on every replica, although the shelf has their entries. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Y321 | A prepared or reinstalled node that still runs 0.9.0 stays `down` beside upgraded nodes. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
@@ -62,51 +62,51 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | Y241 | In an overload, up to 4% of the accepted decisions sometimes expire. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | K79 | While one committee is offered more than its shard carries, its votes wait for up to 5 s, its opens for up to 20 s, and up to 2% of its accepted decisions expire. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | H14 | A shard uses more memory than its part of the budget. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
-| V12 | Votes wait for up to 3 s as an overload begins, and waits can stay high for five seconds after it. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| V12 | Votes wait for up to 3 s as an overload begins, and waits can stay high for five seconds after it. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | Y233 | As an overload begins, the slowest votes wait up to three times as long as in 0.10.0, and sometimes longer. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
-| Y376 | During a very large batch of opens, a node refuses that credential's opens that have under six seconds to live. For 15 s after it, it refuses those with under two. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Y376 | During a very large batch of opens, a node refuses that credential's opens that have under six seconds to live. For 15 s after it, it refuses those with under two. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | Y240 | A Rust client gives up opens for up to ten round trips after an overload has ended, or longer if its shard used to be near. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | Y311 | In an overload, an open from Python or TypeScript waits for its whole timeout. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | V12 | A node refuses some opens of a load that it could carry. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | K80 | On a crowded machine, a node refuses some requests of a load that it could carry. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
-| Z83 | In a fleet of thousands of nodes, a storm of rotations holds other committees' writes up for seconds, and some opens are refused. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Z83, Z80 | In a fleet of thousands of nodes, a storm of rotations holds other committees' writes up for seconds, and some opens are refused. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | Z83 | A fleet of thousands of nodes can refuse opens at twice the peak, and lets accepted decisions expire at four times the peak. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
-| Z80 | In a fleet of thousands of nodes, those with no replica use about half of the CPU. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
+| Z80 | In a fleet of thousands of nodes, those with no replica use about half of the CPU. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | Y183 | With thousands of nodes on one machine, a founding can take over a minute, and rival proposals hold requests up for half a minute. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | No |
 | J23 | The inbox of a key that thousands of committees name is minutes late. | [One tenant, or an overload, hurts the others](../../docs/known-issues.md#one-tenant-or-an-overload-hurts-the-others) | Yes |
 | M108 | An executor with a new state file refuses a new approval as older than that file. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
-| Y387 | After a restore, long proofs that run at once on starved nodes exit with 6. An epoch that is not proved before `close-proving` is lost. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
-| Y374 | The command line cannot approve an open decision or stop it by its reference, and a wallet's key cannot vote on it. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| Y387 | After a restore, long proofs that run at once on starved nodes exit with 6. An epoch that is not proved before `close-proving` is lost. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
+| Y374 | The command line cannot approve an open decision or stop it by its reference, and a wallet's key cannot vote on it. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | Y385 | A reload takes a TLS certificate whose file lacks its intermediate, and clients then refuse the node. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | None | For about 30 s after a staggered start, `can-stop` says that rotations would stop, beside a healthy status. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
 | K47 | An honest decision is held for good. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | K15 | A committee is held for a key that never left. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | K103 | A committee reads `unknown` while its shard is down. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | M22, Y371 | `audit export --after` fails, although nothing may be missing. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
-| Z61 | The console shows a change of policy as two hashes. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| Z61 | The console shows a change of policy as two hashes. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | Z61 | The page's history shows no amounts, and no votes on proposals. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | Z19 | `quorate sign` does not warn that an open's tier refuses this opener. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | Z60 | A running client leaves its balancers, and dials nodes that it cannot reach. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
-| U3 | An executor takes a minute or more to find an approval. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
-| Y218 | Under a small quota, an executor pays slowly, and logs that a shard is slow to answer. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
-| Y420 | Under a quota of one to three requests a second, a Rust program's `Approvals` fails with `limit_reached` each time, and pays nothing of its backlog. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
+| U3 | An executor takes a minute or more to find an approval. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
+| Y218 | Under a small quota or on a slow link, a payer pays slowly, and an executor logs that a shard is slow to answer. At a round trip of a second, none pays. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | T12 | A committee's first payment waits for up to a minute. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | E39 | A signer leaves other committees waiting behind one committee's decisions. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | M77 | A Python inbox gives nothing for a timeout and then raises an error, or a library's feed is late. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
-| Y500 | A Python or TypeScript inbox raises `busy` at a thaw. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | No |
+| Y500 | A Python or TypeScript inbox raises `busy` at a thaw. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | Z14 | A signed transfer is not mined, and the vault's later ones wait behind it. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | Yes |
 | Z14 | A transfer on a rollup costs more than its `max_fee`. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | Yes |
+| None | While both stores of the shelf are down, each new payment of a vault takes about 30 s in place of 2. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | No |
 | Z82 | After a zone's loss, a request of over 16 KiB waits for 1 to 4 s in the Rust client. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Y312 | A call from Python or TypeScript takes 3 s or more to leave a node that has fallen silent. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Z82 | In a fleet of thousands of nodes, some requests wait for seconds when a zone is lost or returns. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Y198 | An open waits until its time to be submitted is over, and is then refused as `too_late`. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
-| Z84 | After a power cut, a fleet of thousands of nodes is slow to be ready, above all under load. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Z84 | After a power cut, a fleet of thousands of nodes is slow to be ready, above all under load. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Y194 | Across regions, a time lock takes about twice as long while its shard's leader keeps crashing. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | J27 | Opens that have references wait. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | K78 | Near the peak, the slowest requests take about 6 ms longer, or twice as long on a noisy host. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | K81 | At the peak, a calm rotation takes about 27 ms on five nodes, where it took 19 in 0.9.0. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | M94 | A shard's rotations take about four seconds. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
-| Z81 | On noisy machines, a calm fleet still has needless elections. A shard with little traffic can have several a minute. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Z81 | On noisy machines, a calm fleet still has needless elections. A shard with little traffic can have several a minute. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Y234 | A leader that gets a tenth of its CPU keeps a lightly loaded shard for five seconds or more. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | V18 | A request waits for 2.5 s, where the goal is 2 s. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | None | Requests wait for seconds, and shards have repeated elections, at only 250 decisions a second. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |

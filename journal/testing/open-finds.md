@@ -37,7 +37,6 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - [The testers of the last fixes](testing-level-9-and-its-mends.md#leads-that-nobody-has-followed) each saw something once, and did not trace it: a rekey that ended as `UNKNOWN`, a running node that was inspected as `list_is_older`, and a founding that waited for `--accept-empty`.
 - Seed 2000105842 failed by the fault of the judge of foundings, whose excuse for it was too wide. Nobody has traced seed 2100007782, which by its message is Y194, or replayed 2100021323 with the fix of Y193. All three now pass, but their schedules have shifted.
 - In seed 4100000704 at `3f320da3`, a removed node that was wiped while its shards left it kept stale replicas with no leader for good. No harm was seen, and nobody has traced it.
-- Rust's `Approvals` on a client without `outlasting_limits()` paid none of a backlog of 40 in 45 s, under a quota of one to three requests a second, when it was called again a second after each error (Y420). By reading, an error marks the committee silent, and `first_owed` then needs three requests in a row. Nobody has traced it, or compared it with 0.10.0.
 - For about 30 s after a staggered start, `can-stop` sometimes says that rotations would stop, beside a healthy status. The cause is probably stale suspicions.
 - A test of certificates [failed once](bugs/y375-two-tests-failed-once-under-load.md), and its message was lost.
 - The page still shows a raw message for a vote with a read-only token, and its search matches only prefixes (V27).
@@ -98,8 +97,10 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - `can-stop --wipe` counts a disk that was accepted as empty once its replica is whole. `fleet status --via` an empty node has that node's old map.
 - A relay that is down from before an approval until after a backend's question never tracks it, and raises no alarm. Its search for stops believes an unsigned `past_retention`.
 - A [passing refusal](../payments/bugs/y411-a-passing-refusal-hid-stops.md) makes a webhook send `unread`, makes a watch give up pinning an epoch, and makes an export doubt that it is complete.
+- An approval that a library's payer owes may be open again after a rollback, with its payload lost. By the code, `on_hold` then fails that feed.
+- A write-off with `--via` a node on an empty disk fails again and again with "an order needs most nodes to be up", and does not say to ask another node.
 - After a resume with memory, a lost approval that a library's payer owes reads `unsettled` until its time to submit has passed, and its committee's later approvals wait behind it.
-- In the simulator a region's loss takes 2.0 s, which is too near the goal for a test of V18 that must fail.
+- The simulator does not show V18, since a region's loss takes 1.7 to 2.0 s there. Nor does it show Y234, unless the leader's fellows are noisy too.
 - The independent check's wait for the executor [races the load's new holds](the-audit-on-level-9.md#the-four-failed-runs-of-0100). It does not check the ten reads a second that may pass a quota, and has no faults for level 9's own mechanisms.
 
 ### Not tried by them
@@ -107,6 +108,8 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - Clients' TLS, links with delay or little bandwidth, a change of a node's address, and roster news of over 1 MiB.
 - A record of the Rust library's `Approvals`, of the page, or of a fleet that is resumed from its memory. No recorded run loses the gate's record, pays tokens, shares limits or changes credentials.
 - The spare room of an upgraded node on ext4 or XFS, a real systemd or Kubernetes, the TypeScript client of 0.10.0, and upgrades across regions or of large fleets.
+- The last fixes of the nodes on distant links, or in fleets of over about 15 nodes.
+- Y447 and Y500 in TypeScript, K12 beside a short retention, and Y376 in a real overload.
 
 ## Not tried
 

@@ -1,6 +1,6 @@
 # The testers of the release
 
-> Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found wrong payments in three narrow cases, and the last fixes brought two new bugs.
+> Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs.
 
 All testers were models that had not written the code. They ran unchanged programs as separate processes, on a shared and busy machine. Their scripts are not kept, so each bug's file has its recipe. The first four ran at `9a8eecaf`, so **their records say nothing of the fixes that came after it.** Nor do [the independent check's](the-audit-on-level-9.md) first two runs. The leads that they had no time for are among the [open finds](open-finds.md#leads-of-the-releases-testers).
 
@@ -89,12 +89,38 @@ What that does not show:
 
 ## The last fixes
 
-Two more testers then took the fixes of the nodes and of the payers.
+Two more testers then took the fixes of the nodes and of the payers, at `afbbfca5`.
 
 | Find | What it showed | Runs | Now |
 |---|---|---|---|
 | [Y447](../storage/bugs/y374-a-shelved-open-decision-cannot-be-withdrawn.md), from Y374's fix | An export with `--allow-gaps` failed, and a library's inbox ended at a thaw | 2 of 2 each | Mended |
 | [K12](../clients/bugs/k12-a-retry-undid-a-withdrawal.md), a way round | A rotation *before* the withdrawal also lets a retry open it again, and it was paid | 2 of 2 | Open, and the manual now says so |
 | [Y448](../rules/bugs/y448-a-lock-waits-for-a-node-that-stutters.md), from Y392's fix | A lock stands still while its shard needs a node that stutters | 3 of 3 | Open |
-| [Y449](../consensus/bugs/y449-a-copy-that-replaced-nodes-shows-no-fork.md), left by Y390's | The fleet waits for good, and never says `FORKED` | 6 of 6 | Open |
+| [Y449](../consensus/bugs/y449-a-copy-that-replaced-nodes-shows-no-fork.md), left by Y390's | The fleet waits for good, and never says `FORKED` | 8 of 8 | Open |
 | [Y500](../clients/bugs/y500-an-inbox-ends-at-a-thaw-while-the-stores-are-down.md), left by Y372's | A library's inbox ends at a thaw while both stores are down | 2 of 2 | Open |
+| [Y445](../payments/bugs/y445-an-export-showed-a-failed-transfer-like-a-paid-one.md), a way round | An export still showed a transfer that the relay cannot judge like a paid one | 2 of 2 | Mended |
+| Words | The retry of a withdrawal said "it was stopped" | Not given | Mended |
+
+On the nodes, these held:
+
+- The first cases of Y390 to Y393, Y363, Y400 to Y404, Y443 and Y444.
+- 35 of 36 random walks of an operator, with 1,140 steps and 769 power cuts. The other was a fault of the rig.
+- 47 power cuts with machines that went back across a change of the roster, and 145 in the instant at which `can-stop` released a removed node.
+- Three runs of random procedures with a shelf, and three recorded runs under load and faults.
+- Seven trials with frozen replicas lost no veto. In 15 conditions of loss, slow disks, cuts and dead nodes, no node took itself for one that stutters.
+
+Before `finish-upgrade`, a program that wrote without any pause still took most of an upgraded node's spare room in 1 run of 5, and a freeze then failed. Release 0.10.0 failed in its one run.
+
+On the payers, these held:
+
+- Ten recorded runs with about 49,000 requests under 339 faults, and two upgrades of a gate with the way back.
+- K12 against a model of its rule, with 6,684 retries, 18,960 more that raced a withdrawal, 12,112 copies and 47 faults. The build before broke that model. It also held for archived withdrawals, and across an upgrade with the clients of three releases.
+- K33 at the gate in four variants, and with twenty vaults under kills, rotations and thaws. Beside 80 standing reports, the gate paid 736 of 736.
+- Y370 under 6,685 mangled answers, Y410 in both languages, Y411 with all 500 stops, and Y372 with 100 shelved decisions and stores that flapped or hung.
+- The first cases of Y373, Y376, Y387, Y440 and Y445.
+
+While both stores were down and a vault had a shelved open transfer, each of its new payments took about 30 s in place of 2, also on the build before.
+
+The second of these testers found two changed checks weaker. Both checkers allow K12's new answer and do not demand it, and the Python one allows it even after a rotation. Y387's new test looks only at the queue, and not at whether the node tells its front.
+
+What landed after `afbbfca5` is listed in [what is left](what-is-left-of-level-9.md#fixes-that-no-second-tester-has-tried).

@@ -12,8 +12,8 @@ The [known issues](../../docs/known-issues.md) have the symptoms, a [table](know
 |---|---|
 | Losses and wrong answers, with a fix left to try | What is left of K33, Y205, Y111, Z6, Z35 and Y250 |
 | The same, past the bounds or with an argument that no cure exists | K2, Z4, Z38, Z50, K108, K4, K22 to K26, K30, and what is left of Y390, Y267, K12 and Z53's old payer |
-| Stalls that this level's fixes brought | Y448, Y449, Y500, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y374, Y376, Y387, Y241, Y161, Y162, Y218 and Y240 |
-| Other stalls | Y446, Y420, Y400 before `finish-upgrade`, Y330, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
+| Stalls that this level's fixes brought | Y448, Y449, Y500, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y374, Y376, Y387, Y241, Y161, Y162, Y218 and Y240. A vault also pays slowly beside a shelved open transfer while the stores are down |
+| Other stalls | Y446, Y400 before `finish-upgrade`, Y330, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
 | A thief or a tenant delays the others | Z7, M119, M60, M103, M107, M110, H14, V10, W3, P45, J23, T12, E39 |
 | Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's return (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
 | Needless refusals and holds, and missing words | M22, Y371, Y385, M108, K47, K15, K103, K74, Z14, Z61, Z19 |
@@ -41,7 +41,7 @@ These have a next step that is already known:
 
 ### With no test that is expected to fail
 
-The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y449, Y400, Y448, Y321, Z2, Y241, V12, Y376, Z83, Z80, Y183, Y387, Y374, Z61, U3, Y218, Y420, Y500, Z82, Z84, K78, K81, Z81, Y234, V18 and Z76. Lossy links and `can-stop` after a staggered start have neither an id nor a test. Y371 has no test either, nor have the causes that the tests of E22, K80 and Y205 leave out.
+The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y400, Y321, Z2, Y241, Z83, Y183, Z82, K78, K81, Y234, V18 and Z76. Lossy links, `can-stop` after a staggered start and the slow payments beside a shelved transfer have neither an id nor a test. Y371 has no test either, and that table names the tests that show only part of their row.
 Z53's row is the only wrong payment among them, and only released programs act in it.
 
 ### Only weighed on paper
@@ -71,7 +71,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 
 ## Fixes that no second tester has tried
 
-- The mends of what the release's last testers found, which are Y447 and the widening of Y445, and Y460. TypeScript was not run for Y370 or Y410, nor was Y111's shorter window on resumed machines.
+- What landed after `afbbfca5`: Z53's wait of foundings for `finish-upgrade`, Y111's shorter window, Y460, Y420, and the mends of what the last testers found, which are Y447 and the widening of Y445. Y370 has not run in TypeScript, nor Y111's shorter window on resumed machines.
 - The mends of what the earlier second testers found: Y380 to Y383, Y386, and the age of a payer's answer about reports. At most their authors have rerun the testers' cases. Y380's test covers only its rule. One tester had only twenty minutes for Y286, Y287, Y323, Y360 to Y363 and Y385, and found Y390 to Y393.
 - K17, K43's new wait, K100, K111, K117, Y257's vouchers, and the last mends of Y111 and Y112, which need a resume with memory.
 - Y260, Y261, Y231, Y290, K92, Y234, Y299, Y322, Y206, Y331, and Z60's balancer. No tester's report names Y105, V32, M126, E22, J27, Y173, Y174, K89, K99, Y305, Y306 or the reviews' new warnings as run either.
@@ -108,10 +108,10 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 | The veto's test of M119 | It allows a place of up to 16, where it allowed 9 |
 | The bench's checker | It excuses a quota's refusal even in a run with no quota |
 | The bench's test of an abuser | It lets a notice be late, and only demands that none is skipped ([Y375](bugs/y375-two-tests-failed-once-under-load.md)) |
-| Both checkers of references | They allow a retry with the same payload to get a withdrawn decision (K12) |
+| Both checkers of references | They allow a retry with the same payload to get a withdrawn decision (K12), and do not demand it. The independent check allows that even after a rotation, which is weaker than before |
 | The simulator's founders | Once a founding is refused at level 7, its operator finishes the upgrade (Z53) |
 | Two of the simulator's judges | One allows a report's `name_taken` after any loss of the whole fleet, though now only for a founding that was sent. One passes over a removed node that [lacked history beforehand](open-seeds.md#the-sweeps-before-the-release) |
-| The test of Y387's rate | It checks when the rate applies, and runs no long proofs |
+| The test of Y387's rate | It looks only at the queue, and not at whether a restored node tells its front |
 
 ## Checks that have not run
 
@@ -120,7 +120,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 - A large sweep of seeds on the last fixes. The [large sweeps](open-seeds.md#the-sweeps-of-0110) ran long before them, and [the later ones](open-seeds.md#the-sweeps-before-the-release) are small. Y299's seed passes, but its schedule has shifted, so that does not confirm its fix.
 - `duplicates` has run once, and found 25 pairs, mostly of tests. Nobody has merged them.
 - Any run at scale since `72d05515`. So the costs of the census, of the soundings and of a starved leader's handover on a large fleet are only calculated.
-- A tester's record of clients' requests against every promise, after the last fixes. [The last record](the-testers-of-the-release.md#the-clients-and-connectors) is of `9a8eecaf`.
+- A tester's record of clients' requests against every promise, after the last fixes. [The last large record](the-testers-of-the-release.md#the-clients-and-connectors) is of `9a8eecaf`, and [thirteen smaller runs](the-testers-of-the-release.md#the-last-fixes) are of `afbbfca5`.
 - Nobody has read the change of `so_does_one_whose_repair_waits_for_a_replica_that_is_away` [but its author](three-scripts-and-their-seeds.md), as far as the testers' reports say.
 - V32, V33, K17, M126, Y105, Y197, Y206, Y214, Y280 to Y282, Y299, Y322, Y323 and Y331 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
 - The spare room on XFS. With a spare file of 0.10.0 it has run only on tmpfs.

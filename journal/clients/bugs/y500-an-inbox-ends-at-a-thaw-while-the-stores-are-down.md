@@ -12,4 +12,6 @@
 
 **No fix was tried.** To skip the decision would miss it without a word, and that code has no timer by which to try again.
 
-**What to do.** Follow the inbox again. A new stream puts that decision off, and goes on.
+**What to do.** Follow the inbox again. By reading, a new stream puts that decision off, and goes on.
+
+**Test.** `test_an_inbox_outlasts_a_thaw_at_which_a_held_back_decision_cannot_be_read` in [`test_open_waits.py`](../../../clients/python/tests/test_open_waits.py) is expected to fail.

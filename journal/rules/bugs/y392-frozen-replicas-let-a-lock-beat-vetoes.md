@@ -20,4 +20,4 @@
 
 **Tests.** The simulator's `a_lock_stands_still_while_its_replicas_are_frozen_again_and_again` tries 21 beats. Without the fix it loses the veto at three of the ten that were tried first, though not at the tester's own. `a_lock_runs_while_its_leader_stutters` is unchanged. On real processes the tester's case lost no veto in 12 trials of 24 locks. Beside it, the build before lost one in four of its six trials.
 
-**Cost.** A leader that stutters costs a simulated lock of 10 s between 2 and 7 s, as the test reads it every 2 s, and its node hands over all its shards. A calm fleet sends nothing more, at any size or distance. If all of a shard's replicas stutter, its ending locks stand still until one stops.
+**Cost.** A leader that stutters costs a simulated lock of 10 s between 2 and 7 s, as the test reads it every 2 s, and its node hands over all its shards. A calm fleet sends nothing more, at any size or distance. A shard's ending locks [stand still](y448-a-lock-waits-for-a-node-that-stutters.md) while every majority includes a replica that stutters.

@@ -13,3 +13,5 @@
 **No fix was tried.** The only known cure is to excuse the pauses, and that was Y392: a cut can lie inside a pause, and a veto that was sent in time then loses.
 
 **What to do.** Start the missing replica, or give the machine its CPU.
+
+**Test.** `it_also_runs_if_a_follower_is_down_meanwhile` in [`regions.rs`](../../../crates/sim/tests/scripts/locks/regions.rs) is expected to fail.
