@@ -282,8 +282,8 @@ Of the 22,000 fresh seeds from 2100000000 at `72d05515`, six failed. One was a w
 | 2100012015 | Product | Recovery stepped back over a deleted segment, and reported damage on a sound disk | Mended, as [Y322](../storage/bugs/y322-recovery-stepped-back-over-a-deleted-segment.md) |
 | 2100002547 | Product | A sweep dropped answers that came in with its deadline, and did not ask those nodes again directly | Mended, as [Y299](../fleet/bugs/y299-a-sweep-by-everyone-took-over-ten-seconds.md) |
 | 2100006029 | Judge | "Founded again", though it ran once. One leader had raised its level and asked for a stamp. The next had yet to hear of that, and took the founding without one. The shard had restarted, and lost nothing | The judge is corrected, as below |
-| 2100021323 | Product | A lock of 2 s took 7.6 s across regions. Its slices lasted 0.6 to 1.1 s, and each counted for at most 375 ms | That is [Y193](two-late-locks-across-regions.md), whose cap has since been raised. We did not replay the seed with that |
-| 2100007782 | Product | A lock of 20 s was shut after 40 s while its leader kept crashing | By its message it is [Y194](two-late-locks-across-regions.md), which is open. We did not trace it |
+| 2100021323 | Product | A lock of 2 s took 7.6 s across regions. Its slices lasted 0.6 to 1.1 s, and each counted for at most 375 ms | That is [Y193](two-late-locks-across-regions.md), whose cap has since been raised. With that cap alone the seed still fails at its commit, by how much we did not measure. The [soundings](../rules/soundings.md) that came with it cannot be put in without shifting the seed |
+| 2100007782 | Product | A lock of 20 s was shut after 40 s while its leader kept crashing | It has the schedule of [Y194](two-late-locks-across-regions.md), which is open: a crash every 5 s, an election a second later, and then a handover back to the preferred node. We did not print its steps |
 
 For 2100021323 we first blamed the judge, which allows nothing for distance, and gave it six more round trips. The seed still failed, so we printed the slices, and left the judge as it was.
 
@@ -314,6 +314,7 @@ Every seed from 3000000000 on has a shelf, damage and lost packs. The lower ones
 |---|---|---|---|
 | 4100000647, 4100000782 | Product, a stall | Both stores lost a pack whose first entries a retention of 2 s then dropped, before the window had passed. We printed when each node dropped them. Every certificate was still given | Open, as [Y324](../storage/bugs/y324-a-lost-pack-that-the-retention-has-cut.md) |
 | 4100000704 | Judge | "Damage has cost a node its history". A node was removed and wiped, and its shards left it before it had copied their history. It lacked the same 18 entries before any damage was done | The judge passes over a removed node that lacked history beforehand, and the seed then passes. We did not trace why that node keeps its stale replicas |
+| 2310000476 | Product, after a wrong step by the operator | As in 2200005034, the report's `name_taken` was true, and the corrected judge passes it. But here the kept node was stopped by a stale denial, and the operator then gave up the shard's last ledger | Open, as [Y461](../consensus/bugs/y461-a-denial-outlives-its-ledger.md) |
 
 ## Three seeds of 0.4.0
 

@@ -92,6 +92,7 @@ impl Faults {
             _ = timeline::give_up(disk, &[shard], world.scenario.shards);
         } else {
             // As a runbook of 0.7.0 has it. The abandoned log stays.
+            tracing::debug!(id, shard, "gives up only the ledger");
             _ = give_up::ledger(disk, shard);
         }
     }

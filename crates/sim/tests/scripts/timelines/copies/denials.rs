@@ -118,6 +118,43 @@ fn a_disk_that_gives_up_one_shard_wins_no_other() {
     }
 }
 
+/// The operator keeps node 4's ledger of shard 1 alone. Two nodes deny it and then give theirs up, and a third starts late.
+fn keep_one_shard_of_a_suspect(restarts_it: bool) {
+    let mut script = Script::seeded(Scenario::calm(5, 5, 2), 0);
+    let [other, _] = [0, 1].map(|shard| {
+        script.turn_to(shard);
+        (script.name, script.epoch.clone())
+    });
+    let disks = script.drill(&[4], false, |it| it.rotate_apart(0, 2));
+    (script.name, script.epoch) = other;
+    script.rotate(0);
+    script.cut_power(&script.others(&[]));
+    script.restore(&disks);
+    script.give_up_shards(4, &[0]);
+    script.start(&[0, 1]);
+    script.world.sleep(10_000);
+    [0, 1].into_iter().for_each(|id| script.give_up_shards(id, &[1]));
+    if restarts_it {
+        script.restart(&[4]);
+    }
+    script.world.sleep(10_000);
+    assert!(!script.is_contradicted(4));
+    script.start(&[2]);
+    script.world.sleep(20_000);
+    assert!(!script.is_contradicted(4), "open bug Y461");
+}
+
+#[test]
+fn one_denial_does_not_stop_a_suspect() {
+    keep_one_shard_of_a_suspect(true);
+}
+
+#[test]
+#[should_panic(expected = "open bug Y461")]
+fn a_denial_ends_once_its_node_has_given_up_that_ledger() {
+    keep_one_shard_of_a_suspect(false);
+}
+
 /// The copy's disk, an empty one and one that lags are a majority, and the empty node needs the roster.
 #[test]
 fn a_node_that_lacks_the_roster_does_not_get_it_with_a_copys_records() {
