@@ -454,8 +454,8 @@ impl Export {
                 }
                 // It has been dropped since it was listed, and the coverage says so.
                 Err(Failure::Refused(Refusal::PastRetention)) => _ = dropped.insert(id),
-                Err(why @ Failure::Refused(Refusal::Interrupted | Refusal::OnHold { .. })) => {
-                    return Err(why).context(format!(
+                Err(Failure::Refused(Refusal::Interrupted | Refusal::OnHold { .. })) => {
+                    return Err(Failure::from(Refusal::Interrupted)).context(format!(
                         "decision {id} has lost its signatures; --allow-gaps lists it without them"
                     ));
                 }

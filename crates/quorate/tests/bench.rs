@@ -363,6 +363,8 @@ fn an_abuser_of_a_running_cluster_needs_a_credential_of_its_own() {
         for none in ["/opens_refused", "/counts/notices_skipped"] {
             assert_eq!(report.pointer(none), Some(&json!(0)), "{none} in {report}");
         }
-        assert!(report["counts"]["collected"].as_u64() > Some(0), "{report}");
+        for some in ["/measured/notify", "/decisions/approved"] {
+            assert!(report.pointer(some).and_then(Value::as_u64) > Some(0), "{some} in {report}");
+        }
     });
 }
