@@ -167,6 +167,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y446: a node that took a rebuild alone later stops as another timeline](consensus/bugs/y446-a-rebuild-that-one-node-took-stops-it.md): Open, and also in 0.10.0. It costs one node's disk, and the fleet goes on.
 - [Y449: a disk of a copy that replaced nodes stops the fleet, and shows no fork (open)](consensus/bugs/y449-a-copy-that-replaced-nodes-shows-no-fork.md): Nothing is lost, but neither the status nor `fleet recover` points to the way out. It is what the fix of Y390 and Y391 left.
 - [Y460: the status offered to keep an empty ledger](consensus/bugs/y460-the-status-offered-an-empty-ledger.md)
+- [Y461: a denial outlives the ledger that made it](consensus/bugs/y461-a-denial-outlives-its-ledger.md): Open. It has shown only in the simulator, and only after an operator had left the runbook.
 - [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second was most likely a stall, which the test now allows for.
 
 ## The fleet
@@ -331,6 +332,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y441 and Y442: two upgrade steps failed as they were written](fleet/bugs/y441-two-upgrade-steps-failed-as-written.md): Both are mended, and no release has them.
 - [Y443: after an order of a shelf or of leading zones, no node could read the roster's news](fleet/bugs/y443-the-rosters-news-could-not-be-read.md): Mended. Release 0.10.0 has it too. It broke promises P1 and S with a minority of old disks, and stranded a node in plain use.
 - [Y444: a revived node that first ran 0.9.0 could not be upgraded](fleet/bugs/y444-a-revived-node-of-090-could-not-be-upgraded.md): Mended. It is what the fix of Y321 had left, and no release has it.
+- [Y480: `can-stop` says no for half a minute after a staggered start (open)](fleet/bugs/y480-can-stop-says-no-after-a-staggered-start.md): A node goes on naming a peer as unreached for 30 s after its last probe, although that peer has started since.
 - [Z33: a restored fleet could start empty and healthy](fleet/bugs/z33-a-restored-directory-was-marked-new.md)
 - [Z34: a restore refused a true chain](fleet/bugs/z34-a-restore-refused-a-true-chain.md)
 - [Z35: an old copy passed for the disk, and undid a revocation](fleet/bugs/z35-an-old-copy-passed-for-the-disk.md)

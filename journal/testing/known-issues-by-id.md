@@ -34,6 +34,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | Z6 | A payment reads `paid` or `failed` by a block that the chain has undone. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | K108 | A node is both written off and revived, and its new machine stops. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | E42 | The fleet does not serve again after nodes were lost during a growth. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
+| Y461 | After a fork, a node whose timeline you kept stops with `this disk holds another timeline`. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Y449 | After a power cut with one disk of a copy, the fleet waits for good and never says `FORKED`. The status says that running nodes do not answer, or fails with `has an old roster`. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | M63 | A shard with full disks takes no decisions, and does not free itself. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Y400 | Before `finish-upgrade`, full disks can keep out even a freeze, as in 0.10.0. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
@@ -78,7 +79,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | Y387 | After a restore, long proofs that run at once on starved nodes exit with 6. An epoch that is not proved before `close-proving` is lost. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | Y374 | The command line cannot approve an open decision or stop it by its reference, and a wallet's key cannot vote on it. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | Y385 | A reload takes a TLS certificate whose file lacks its intermediate, and clients then refuse the node. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
-| None | For about 30 s after a staggered start, `can-stop` says that rotations would stop, beside a healthy status. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | No |
+| Y480 | For about 30 s after a staggered start, `can-stop` can say that rotations would stop, beside a healthy status. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | K47 | An honest decision is held for good. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | K15 | A committee is held for a key that never left. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |
 | K103 | A committee reads `unknown` while its shard is down. | [A command refuses what is right, or takes what is wrong](../../docs/known-issues.md#a-command-refuses-what-is-right-or-takes-what-is-wrong) | Yes |

@@ -35,9 +35,8 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` had no violation under 48 faults, before `f9b1e333`. But only a third of its decisions were approved. It ran unoptimised beside the whole CI, so it needs a quiet run.
 - Killing a founder early in its first start once stopped every shard until `--accept-empty`. A later tester killed one founder of three at nine moments, and stopped nothing.
 - [The testers of the last fixes](testing-level-9-and-its-mends.md#leads-that-nobody-has-followed) each saw something once, and did not trace it: a rekey that ended as `UNKNOWN`, a running node that was inspected as `list_is_older`, and a founding that waited for `--accept-empty`.
-- Seed 2000105842 failed by the fault of the judge of foundings, whose excuse for it was too wide. Nobody has traced seed 2100007782, which by its message is Y194, or replayed 2100021323 with the fix of Y193. All three now pass, but their schedules have shifted.
+- Seed 2000105842 failed by the fault of the judge of foundings, whose excuse for it was too wide. Seed 2100007782 has the schedule of Y194, but nobody has printed its steps. Seed 2100021323, a late lock, still fails at its commit with Y193's cap alone, and the soundings cannot be replayed there. All three pass on later code, but their schedules have shifted.
 - In seed 4100000704 at `3f320da3`, a removed node that was wiped while its shards left it kept stale replicas with no leader for good. No harm was seen, and nobody has traced it.
-- For about 30 s after a staggered start, `can-stop` sometimes says that rotations would stop, beside a healthy status. The cause is probably stale suspicions.
 - A test of certificates [failed once](bugs/y375-two-tests-failed-once-under-load.md), and its message was lost.
 - The page still shows a raw message for a vote with a read-only token, and its search matches only prefixes (V27).
 - Rust's free function `terms` goes by the local clock. A slow one gets a refusal and nothing worse, and `Client::terms` allows for it.

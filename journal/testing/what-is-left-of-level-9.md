@@ -12,11 +12,11 @@ The [known issues](../../docs/known-issues.md) have the symptoms, a [table](know
 |---|---|
 | Losses and wrong answers, with a fix left to try | What is left of K33, Y205, Y111, Z6, Z35 and Y250 |
 | The same, past the bounds or with an argument that no cure exists | K2, Z4, Z38, Z50, K108, K4, K22 to K26, K30, and what is left of Y390, Y267, K12 and Z53's old payer |
-| Stalls that this level's fixes brought | Y448, Y449, Y500, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y374, Y376, Y387, Y241, Y161, Y162, Y218 and Y240. A vault also pays slowly beside a shelved open transfer while the stores are down |
+| Stalls that this level's fixes brought | Y461, after which an operator can give up a shard's last ledger, Y448, Y449, Y500, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y374, Y376, Y387, Y241, Y161, Y162, Y218 and Y240. A vault also pays slowly beside a shelved open transfer while the stores are down |
 | Other stalls | Y446, Y400 before `finish-upgrade`, Y330, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
 | A thief or a tenant delays the others | Z7, M119, M60, M103, M107, M110, H14, V10, W3, P45, J23, T12, E39 |
 | Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's return (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
-| Needless refusals and holds, and missing words | M22, Y371, Y385, M108, K47, K15, K103, K74, Z14, Z61, Z19 |
+| Needless refusals and holds, and missing words | M22, Y371, Y480, Y385, M108, K47, K15, K103, K74, Z14, Z61, Z19 |
 
 These have a next step that is already known:
 
@@ -29,6 +29,8 @@ These have a next step that is already known:
 | [Z6](../payments/bugs/z6-wrong-answers-about-a-payment.md#the-walk-to-a-payment-of-any-age) | The walk to a payment of any age was built and reverted. Try a second provider, the chain's contract of recent hashes, or a relay that stores the blocks that it has proved |
 | [Y250](../clients/bugs/y250-verify-at-trusted-unsigned-gaps.md) | A second receipt over the table of dates, at the price of doubting every older export |
 | [Y446](../consensus/bugs/y446-a-rebuild-that-one-node-took-stops-it.md) | Let a rebuild take a turn, as a write-off does |
+| [Y461](../consensus/bugs/y461-a-denial-outlives-its-ledger.md) | Count a denial only for the start of the node that made it |
+| [Y480](../fleet/bugs/y480-can-stop-says-no-after-a-staggered-start.md) | Probe each suspect that a node reports |
 | [Y500](../clients/bugs/y500-an-inbox-ends-at-a-thaw-while-the-stores-are-down.md) | Give the libraries' inbox a timer, and read the decision again later |
 | [Y111](../clients/bugs/y111-payers-pay-on-after-a-resume.md) | One signature covers both the committee and the bookmark, which would leave only the permit's second |
 | [Y194](two-late-locks-across-regions.md) | Log the step before a handover |
@@ -41,7 +43,7 @@ These have a next step that is already known:
 
 ### With no test that is expected to fail
 
-The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y400, Y321, Z2, Y241, Z83, Y183, Z82, K78, K81, Y234, V18 and Z76. Lossy links, `can-stop` after a staggered start and the slow payments beside a shelved transfer have neither an id nor a test. Y371 has no test either, and that table names the tests that show only part of their row.
+The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y400, Y321, Z2, Y241, Z83, Y183, Z82, K78, K81, Y234, V18 and Z76. Lossy links and the slow payments beside a shelved transfer have neither an id nor a test. Y371 has no test either, and that table names the tests that show only part of their row.
 Z53's row is the only wrong payment among them, and only released programs act in it.
 
 ### Only weighed on paper
@@ -53,7 +55,7 @@ No fix was built for these, so none counts as a real attempt that failed.
 | K11, K14, K18, K36, K42, K98 | [Payments that were called wrong by design](../clients/wrong-payments-by-design.md) |
 | K15, K30, K47, K74, K103 | [Where waiting is safe in both executions](../rules/choices-past-the-bounds.md) |
 | K5, K41, K73 | [Where a wait was weighed](../storage/bugs/k41-waits-that-were-weighed.md) |
-| Z50, E39, T12, M108, Y194, Y324, Y371, Y446, Y448, Y449, Y500, and the rest of Y250 | Each bug's own file |
+| Z50, E39, T12, M108, Y194, Y324, Y371, Y446, Y448, Y449, Y461, Y480, Y500, and the rest of Y250 | Each bug's own file |
 
 K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K104 were not taken up, and neither was [K112](open-finds.md#seen-but-with-no-test). [K23's cure](../rules/choices-past-the-bounds.md) was built and reverted, since it stopped every founding of an upgrading fleet of 0.9.0.
 
@@ -107,7 +109,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 | The test of a disk that is full to the last byte | It no longer shows that a node gives its spare room back. Only the unit tests of `ballast.rs` do |
 | The veto's test of M119 | It allows a place of up to 16, where it allowed 9 |
 | The bench's checker | It excuses a quota's refusal even in a run with no quota |
-| The bench's test of an abuser | It lets a notice be late, and only demands that none is skipped ([Y375](bugs/y375-two-tests-failed-once-under-load.md)) |
+| The bench's test of an abuser | It lets a notice be late. It demands that none is skipped, and that notices arrive and lead to approvals ([Y375](bugs/y375-two-tests-failed-once-under-load.md)) |
 | Both checkers of references | They allow a retry with the same payload to get a withdrawn decision (K12), and do not demand it. The independent check allows that even after a rotation, which is weaker than before |
 | The simulator's founders | Once a founding is refused at level 7, its operator finishes the upgrade (Z53) |
 | Two of the simulator's judges | One allows a report's `name_taken` after any loss of the whole fleet, though now only for a founding that was sent. One passes over a removed node that [lacked history beforehand](open-seeds.md#the-sweeps-before-the-release) |
