@@ -4,6 +4,7 @@
 //! formula. So all that users wrote goes through [`as_text`].
 
 use crate::dates::{self, exact_time};
+use crate::verify::firmness;
 use crate::{Coverage, Entry, Voucher};
 use anyhow::Result;
 use quorate_client::ledger::{Ledger, Vouched};
@@ -62,6 +63,8 @@ struct Sheet<'a> {
     /// A committee that has revoked each key, by its identity.
     revokers: HashMap<Vec<u8>, Name>,
     written: HashSet<Id>,
+    /// The decisions that are listed without proof. Their rows wait here, since another file may say more.
+    unproven: BTreeMap<Id, Row>,
     /// The payments that have a row, and whether their vouchers count.
     vouched: BTreeSet<(Name, Reference, Option<TransactionHash>, bool)>,
     /// The committee whose section is being read.
@@ -82,8 +85,15 @@ impl Report<'_> {
             }));
         let chains = Vec::from_iter(self.committees.values().map(|(chain, _)| *chain));
         let (written, out) = (HashSet::new(), csv::Writer::from_writer(file));
-        let mut sheet =
-            Sheet { report: self, revokers, written, vouched: BTreeSet::new(), section: None, out };
+        let mut sheet = Sheet {
+            report: self,
+            revokers,
+            written,
+            unproven: BTreeMap::new(),
+            vouched: BTreeSet::new(),
+            section: None,
+            out,
+        };
         for chain in chains {
             let parents =
                 [None].into_iter().chain(chain.links.iter().map(|it| Some(&**it.epoch())));
@@ -94,6 +104,7 @@ impl Report<'_> {
                 .try_for_each(|(link, parent)| sheet.link(link, parent))?;
         }
         files.iter().try_for_each(|path| sheet.read(path.as_ref()))?;
+        sheet.unproven.values().try_for_each(|row| sheet.out.serialize(row))?;
         let is_whole = sheet.report.outcomes.keys().all(|id| sheet.written.contains(id));
         anyhow::ensure!(is_whole, "a file has changed, or is a pipe; a report reads each twice");
         sheet.out.flush()?;
@@ -114,7 +125,7 @@ impl Sheet<'_> {
             let value = value?;
             match serde_json::from_str(value.get()) {
                 Ok(Entry::Voucher(voucher)) => self.voucher(&voucher)?,
-                Ok(Entry::Unproven(view)) => self.unproven(&view)?,
+                Ok(Entry::Unproven(view)) => self.unproven(&view),
                 Ok(Entry::Export { committee, .. }) => self.section = Some(committee),
                 Ok(Entry::End { coverage: Some(coverage), .. }) => self.gaps(&coverage)?,
                 Ok(_) => {}
@@ -247,11 +258,13 @@ impl Sheet<'_> {
         self.signed(row, vault, name, voucher.gate.key)
     }
 
-    fn unproven(&mut self, view: &DecisionView) -> Result<()> {
-        if self.report.outcomes.contains_key(&view.id) || !self.written.insert(view.id) {
-            return Ok(());
+    fn unproven(&mut self, view: &DecisionView) {
+        let proved = self.report.outcomes.get(&view.id).copied();
+        let listed = self.unproven.get(&view.id).and_then(|it| it.outcome);
+        if proved.into_iter().chain(listed).any(|it| firmness(it) >= firmness(view.tally.outcome)) {
+            return;
         }
-        Ok(self.out.serialize(Row {
+        let row = Row {
             time: Some(exact_time(view.opened_ms)),
             committee: short_text(Some(view.committee.as_str())),
             epoch: Some(view.tally.epoch),
@@ -260,7 +273,8 @@ impl Sheet<'_> {
             reference: short_text(view.reference.as_ref().map(|it| it.as_str())),
             id: view.id.to_string(),
             ..Row::default()
-        })?)
+        };
+        self.unproven.insert(view.id, row);
     }
 
     fn gaps(&mut self, coverage: &Coverage) -> Result<()> {

@@ -5,6 +5,8 @@ mod holds;
 mod live;
 mod reading;
 
+pub(crate) use reading::firmness;
+
 pub use holds::Held;
 
 use crate::timeline::{Past, Signers, Unanswered, When};
@@ -147,7 +149,7 @@ impl Verified {
             not_approved,
             held,
             unvouched,
-            unproven,
+            unproven: unproven.len(),
             holds,
             givers,
         })

@@ -65,7 +65,7 @@ pub struct Verifier<'a> {
     pub latest: Option<Certificate>,
     pub not_approved: Option<Outcome>,
     pub holds: Holds,
-    pub unproven: usize,
+    pub unproven: BTreeSet<Id>,
 }
 
 impl<'a> Verifier<'a> {
@@ -91,7 +91,7 @@ impl<'a> Verifier<'a> {
             latest: None,
             not_approved: None,
             holds: Holds::default(),
-            unproven: 0,
+            unproven: BTreeSet::new(),
         };
         for path in paths {
             verifier
@@ -160,7 +160,7 @@ impl<'a> Verifier<'a> {
                 }
                 Some(Entry::Unproven(view)) => {
                     self.section.decisions.entry(view.id).or_default();
-                    self.unproven += 1;
+                    self.unproven.insert(view.id);
                 }
                 Some(Entry::Voucher(it)) => {
                     self.take_voucher(*it).with_context(|| format!("entry {}", read + 1))?
@@ -347,7 +347,7 @@ impl<'a> Verifier<'a> {
 }
 
 /// A decision that is open or interrupted in one certificate may have any outcome in another.
-fn firmness(outcome: Outcome) -> u8 {
+pub(crate) fn firmness(outcome: Outcome) -> u8 {
     match outcome {
         Outcome::Open => 0,
         Outcome::Interrupted => 1,

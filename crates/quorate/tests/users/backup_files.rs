@@ -362,6 +362,30 @@ fn an_export_names_a_decision_whose_entry_has_no_good_copy_and_can_pass_it() {
     desk.exits(0, "quorate verify all.jsonl --allow-unlisted", "Listed without proof: 1 decision");
 }
 
+/// Y501.
+#[test]
+fn a_series_of_exports_shows_how_a_decision_without_proof_has_ended() {
+    let (desk, lost, _) = lose_the_entry_of_an_open_decision();
+    desk.json("quorate audit export treasury --allow-gaps --out 1.jsonl");
+    // The node has restarted since the open, so it cannot vouch for how the decision ends.
+    desk.json(&format!("quorate decision withdraw treasury {lost} -k alice.key"));
+    desk.json("quorate audit export treasury --allow-gaps --after 1.jsonl --out 2.jsonl");
+    for (at, (files, outcome)) in [
+        ("1.jsonl", ",open,"),
+        ("1.jsonl 2.jsonl", ",interrupted,"),
+        ("2.jsonl 1.jsonl", ",interrupted,"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let verify = format!("quorate verify {files} --allow-unlisted --csv {at}.csv");
+        desk.exits(0, &verify, "Listed without proof: 1 decision");
+        let sheet = desk.read(&format!("{at}.csv"));
+        let rows = Vec::from_iter(sheet.lines().filter(|it| it.contains(&lost)));
+        assert!(rows.len() == 1 && rows[0].contains(outcome), "{files}: {rows:?}");
+    }
+}
+
 #[test]
 fn an_open_decision_whose_entry_has_no_good_copy_stops_no_inbox() {
     let (desk, lost, later) = lose_the_entry_of_an_open_decision();
