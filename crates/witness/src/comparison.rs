@@ -293,6 +293,16 @@ pub(crate) fn do_without(cx: &mut Context, nodes: &BTreeSet<NodeId>, why: Sparin
     cx.comparison.given_up.extend(nodes.iter().map(|node| ((*node, why), until)));
 }
 
+/// Tells every roster that is in use, since a removed node may be the only holder of a record that a poll waits for.
+pub(crate) fn tell_to_do_without(cx: &mut Context, nodes: BTreeSet<NodeId>, why: Sparing) {
+    let ask = Arc::new(Ask::DoWithout((nodes, why)));
+    for roster in rosters_in_use(cx) {
+        let Some(overlay) = cx.fleet.overlay(roster) else { continue };
+        let wave = cx.waves.launch(cx.now, &mut cx.peers, (roster, overlay), ask.clone());
+        cx.waves.release(wave);
+    }
+}
+
 /// Whether a peer must go without this order for now.
 pub(crate) fn withholds(cx: &mut Context, to: NodeId, order: u64) -> bool {
     let waits = cx.comparison.is_needed()

@@ -7,7 +7,7 @@ use quorate_core::{Data, Stop, timeline};
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_sim::{Scenario, pick};
+use quorate_sim::{Lane, Scenario, pick};
 use quorate_store::SimImage;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -332,6 +332,38 @@ fn a_write_off_can_be_given_to_the_only_node_that_has_the_last_records() {
         script.world.sleep(5000);
         script.order(0, Order::WriteOff { nodes: vec![1] }).unwrap();
         assert_eq!(script.view(3).epoch, script.epoch, "seed {seed}");
+    }
+}
+
+/// Y462. The power fails while only a removed leader has stored the last record, and another node stays dead.
+#[test]
+fn a_write_off_reaches_a_removed_node_that_alone_has_the_last_record() {
+    for seed in 0..8 {
+        let mut script = Script::seeded(Scenario::calm(7, 3, 1), seed);
+        script.world.sleep(3000);
+        let (all, replicas) = (script.others(&[]), script.replicas(0));
+        let (removed, witnesses) = (replicas[0], script.others(&replicas));
+        let removal = Order::ChangeRoster { from_version: 0, put: vec![], remove: vec![removed] };
+        script.order(removed, removal).unwrap();
+        let others = script.others(&[removed]);
+        let length =
+            |it: &Script, id| it.world.core(id).unwrap().witness().accepted(0).head().length;
+        let before = length(&script, removed);
+        for &id in &others {
+            script.world.machine(id).slow_lanes_ms.insert(Lane::Witness, 60_000);
+        }
+        script.world.sleep(2000);
+        script.cut_power(&all);
+        script.world.drop_frames();
+        script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
+        script.start(&script.others(&witnesses[..1]));
+        script.world.sleep(5000);
+        assert!(
+            length(&script, removed) > before.max(length(&script, witnesses[1])),
+            "seed {seed}"
+        );
+        script.order(witnesses[1], Order::WriteOff { nodes: witnesses[..1].into() }).unwrap();
+        assert_eq!(script.view(witnesses[1]).epoch, script.epoch, "seed {seed}");
     }
 }
 
