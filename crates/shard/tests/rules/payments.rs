@@ -50,6 +50,9 @@ fn a_stopper_withdraws_after_approving_and_the_reference_stays_taken() {
     assert!(matches!(shard.vote(&item, 'c', Approve), Err(Refusal::DecisionEnded { .. })));
     assert_eq!(retry(&mut shard, 'a', "w-17"), (item.id, Outcome::Withdrawn));
     assert_eq!(retry(&mut shard, 'c', "w-17"), (item.id, Outcome::Withdrawn));
+    // Until a rotation, an opener's own withdrawal would keep it too.
+    shard.rotate(config("abcd", 2));
+    assert_eq!(retry(&mut shard, 'c', "w-17"), (item.id, Outcome::Withdrawn));
     for _in_memory_and_then_archived in 0..3 {
         assert_eq!(shard.vote(&item, 'b', Withdraw), Ok(Outcome::Withdrawn), "a retry");
         assert!(matches!(shard.vote(&item, 'a', Withdraw), Err(Refusal::DecisionEnded { .. })));
