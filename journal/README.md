@@ -168,6 +168,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y449: a disk of a copy that replaced nodes stops the fleet, and shows no fork (open)](consensus/bugs/y449-a-copy-that-replaced-nodes-shows-no-fork.md): Nothing is lost, but neither the status nor `fleet recover` points to the way out. It is what the fix of Y390 and Y391 left.
 - [Y460: the status offered to keep an empty ledger](consensus/bugs/y460-the-status-offered-an-empty-ledger.md)
 - [Y461: a denial outlives the ledger that made it](consensus/bugs/y461-a-denial-outlives-its-ledger.md): Open. It has shown only in the simulator, and only after an operator had left the runbook.
+- [Y462: a removed node's comparison waited for a dead node for ever](consensus/bugs/y462-a-removed-node-waits-for-the-dead.md)
 - [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second was most likely a stall, which the test now allows for.
 
 ## The fleet
@@ -881,6 +882,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y410: a feed that allows gaps paid approvals that it knew were lost](clients/bugs/y410-a-feed-paid-what-it-knew-was-lost.md): Python's and TypeScript's feeds told of the loss, and on the same page handed over an approval that they had read before it. Such an approval is now owed, and is read again first.
 - [Y420: a Rust payer paid nothing under a small quota](clients/bugs/y420-a-rust-payer-stalled-under-a-rate.md): `Approvals` gave up at each refusal for its rate, and every new try needed more requests than the rate let through at once. It now waits for the rate, as the executor does.
 - [Y500: a library's inbox ends at a thaw while both stores are down (open)](clients/bugs/y500-an-inbox-ends-at-a-thaw-while-the-stores-are-down.md): It is what the fix of Y372 left. `quorate signer` goes on.
+- [Y501: a series of exports showed a lost decision's first outcome](clients/bugs/y501-a-series-showed-a-lost-decisions-first-outcome.md): Mended.
 - [Z1: A stopped decision was paid on the receipt of a node that had left](clients/bugs/z1-a-departed-nodes-receipt-was-paid.md)
 - [Z50: an edited export is called complete, though it lacks an approval](clients/bugs/z50-an-edited-export-lacks-an-approval.md): Fixed for a minority of wrong clocks. A list that was signed under one fast clock, beside one dead node, vouched for a time that had yet to come. It now signs the time of the log.
 - [Z51: an open that was called refused ran later](clients/bugs/z51-a-refused-open-runs-behind-a-balancer.md): A client took its first attempt for the only copy, though a balancer may have repeated it. A stream now carries no write until it is too late to repeat the stream, and an answer over HTTP/1.1 shows whether anything has read it on the way.
@@ -1067,7 +1069,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The last cures of level 8, tried on real processes](testing/the-last-cures-on-real-processes.md): A model that wrote none of them tried the cures of C7, E33, M96, B13, B23, D2 and V27, and ran the older scripts that were left. It broke C7 in two ways, which are now mended, and saw one silent run of an executor that it cannot explain. The others held, but B23's last case was not reached.
 - [The scripts that first showed each bug, run on level 8](testing/the-older-cases-on-0100.md): On the release candidate, 76 of the 77 scripts that ran for the bugs of 0.8.0 exit with 0, and the other shows a known issue. So do 16 of 17 for the bugs of 0.9.0, and the other does once it takes the check's mended damage. None showed a loss, a wrong answer or a regression.
 - [The shelf, tried on real processes](testing/the-shelf-on-real-processes.md): A model that wrote none of the shelf killed its nodes, rolled them back and spoiled its stores. No answer was wrong. The scrubber never mended a pack that was cut to no bytes, so a second fault could lose it. `bbb3babc` has the fix.
-- [The testers of the release](testing/the-testers-of-the-release.md): Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs.
+- [The testers of the release](testing/the-testers-of-the-release.md): Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs. A last record of clients' requests broke no promise.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
 - [K106: three scripts that passed only with their own seed](testing/three-scripts-and-their-seeds.md): Two had shown faults of the nodes, which were mended without the list of finds being told. The third had a premise that held only by luck.
 - [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried the cure of M102 on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.

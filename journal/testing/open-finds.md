@@ -96,6 +96,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - `can-stop --wipe` counts a disk that was accepted as empty once its replica is whole. `fleet status --via` an empty node has that node's old map.
 - A relay that is down from before an approval until after a backend's question never tracks it, and raises no alarm. Its search for stops believes an unsigned `past_retention`.
 - A [passing refusal](../payments/bugs/y411-a-passing-refusal-hid-stops.md) makes a webhook send `unread`, makes a watch give up pinning an epoch, and makes an export doubt that it is complete.
+- An export's error for an open decision that has lost its payload says that it will never be judged, although it can still pass.
 - An approval that a library's payer owes may be open again after a rollback, with its payload lost. By the code, `on_hold` then fails that feed.
 - A write-off with `--via` a node on an empty disk fails again and again with "an order needs most nodes to be up", and does not say to ask another node.
 - After a resume with memory, a lost approval that a library's payer owes reads `unsettled` until its time to submit has passed, and its committee's later approvals wait behind it.
@@ -108,7 +109,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - A record of the Rust library's `Approvals`, of the page, or of a fleet that is resumed from its memory. No recorded run loses the gate's record, pays tokens, shares limits or changes credentials.
 - The spare room of an upgraded node on ext4 or XFS, a real systemd or Kubernetes, the TypeScript client of 0.10.0, and upgrades across regions or of large fleets.
 - The last fixes of the nodes on distant links, or in fleets of over about 15 nodes.
-- Y447 and Y500 in TypeScript, K12 beside a short retention, and Y376 in a real overload.
+- Y500 in TypeScript, K12 beside a short retention, and Y376 in a real overload.
 
 ## Not tried
 

@@ -1,6 +1,6 @@
 # The testers of the release
 
-> Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs.
+> Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs. A last record of clients' requests broke no promise.
 
 All testers were models that had not written the code. They ran unchanged programs as separate processes, on a shared and busy machine. Their scripts are not kept, so each bug's file has its recipe. The first four ran at `9a8eecaf`, so **their records say nothing of the fixes that came after it.** Nor do [the independent check's](the-audit-on-level-9.md) first two runs. The leads that they had no time for are among the [open finds](open-finds.md#leads-of-the-releases-testers).
 
@@ -123,4 +123,52 @@ While both stores were down and a vault had a shelved open transfer, each of its
 
 The second of these testers found two changed checks weaker. Both checkers allow K12's new answer and do not demand it, and the Python one allows it even after a rotation. Y387's new test looks only at the queue, and not at whether the node tells its front.
 
-What landed after `afbbfca5` is listed in [what is left](what-is-left-of-level-9.md#fixes-that-no-second-tester-has-tried).
+## The last check
+
+One more tester recorded clients' requests on a build of `49921001`, and judged them against every promise. Its 48 runs with fresh seeds broke none. Nine were upgrades under load: five from 0.9.0, of which one ended before `finish-upgrade`, three from 0.10.0, and one of a gate.
+
+| Load | Runs | Requests | Faults and operations |
+|---|---:|---:|---:|
+| Raw requests | 27 | 958,665 | 893 |
+| Vaults, which paid 1,990 transactions | 12 | 18,264 | About 370 |
+| Watches, signers and payers, with 45,814 events | 8 | 10,918 | 315 |
+| A flood of tenants | 1 | About 70,000 | 7 |
+
+| Promise | Judgements | Promise | Judgements |
+|---|---:|---|---:|
+| P1 | 270,311 | W | 630,227 |
+| P2 | 691,251 | I | 292 |
+| P3 | 83,914 | O | 1,027,809 |
+| P4 | 1,609,641 | U | 12,193 |
+| P5 | 52,990 | Z | 33 |
+| D | 2,398,688 | S | 1,003,178 |
+| R | 1,951,220 | T | 90,902 |
+| F | 1,220,588 | G | 1,990 |
+| L | 4,164 | | |
+
+The judges caught 63 of 63, 31 of 31, 80 of 80 and 12 of 12 planted lies. The default check at first caught 62, since its record had no place for the lie that a revoked key's approval counts at once. The load got a thief who approves just after his revocation, and that lie was then caught.
+This tester loosened no rule, and made three stricter. Two judges had counted their own crash as a caught lie, so **the earlier testers' counts of lies may be too high.** The vaults' judge had skipped a payment whose decision was lost, and its lies now need a clean record.
+
+### What the judges let pass
+
+- After most of a shard's disks are lost, what overlaps the loss is excused from D, U, the lists and several rules of R and O. Some rules of the raw load excuse a whole run that has a loss, which is wider than the promises: that the executor pays every approval, that exports and the shipped watch are complete, and the watch's alarms. The other two loads judge those after losses.
+- Deadlines are not judged for 25 s after most clocks were set wrong, and otherwise have 5 ms to 2.5 s of slack. Rules of level 8 are not judged until 3 s after an upgrade from 0.9.0.
+- A clearance or a payment may go by an epoch up to two after the last that was reported. A gate has 1 s after a hold, and a payer 1.3 s. A payer has 2 s after a loss, and 3.3 s after the report of a key that has left. The executor is not judged on that last rule, which is a known issue.
+- A decision that was open within 6 s of a rollback's snapshot, or later, is excused from D and F. Repeats are excused after a crash, and for 30 s after a loss.
+- The deadline, the wait and the captured policy are not judged for a payment whose decision was lost. In a vaults' run with a loss, a client's other errors are not judged. Exit codes other than 0 and 3 count as unknown, so R is not judged on them. An export that fails during faults is skipped.
+- For I a request has 30 s, and the slowest took 2 s. A signer's votes and time locks are not judged while most clocks are wrong.
+
+### The last mends
+
+| Mend | What held |
+|---|---|
+| Y447 | Exports from a shelf that had really lost packs, and Python's and TypeScript's inboxes at a thaw, once each |
+| Y445 | Five transfers kept their marks in 12 ways of exporting and ordering files. A row whose only voucher is by a revoked key says `STOLEN` and loses its mark, until an export of all time renews it |
+| Y460 | In 7 random forks, the status's advice led to the live timeline at the first try |
+| Z53 | On a restored fleet of 0.9.0, three releases' command lines, Python and a signed file founded nothing until `finish-upgrade` |
+| Y111's shorter window | Payers kept paying at round trips of 0.3 to 0.85 s. No fleet was resumed from its memory, so the window itself was only read |
+| Y420 | It was only read |
+
+The tester found [Y501](../clients/bugs/y501-a-series-showed-a-lost-decisions-first-outcome.md) in 2 runs of 2, and showed that [the changed test of an abuser](bugs/y375-two-tests-failed-once-under-load.md) passed with every notice dropped. Both are mended. That test still passes if a stream stops for good after some notices.
+
+What landed after `49921001` is listed in [what is left](what-is-left-of-level-9.md#fixes-that-no-second-tester-has-tried).

@@ -73,7 +73,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 
 ## Fixes that no second tester has tried
 
-- What landed after `afbbfca5`: Z53's wait of foundings for `finish-upgrade`, Y111's shorter window, Y460, Y420, and the mends of what the last testers found, which are Y447 and the widening of Y445. Y370 has not run in TypeScript, nor Y111's shorter window on resumed machines.
+- What landed after `49921001`: Y462, which changes the nodes and was not shown on real processes, Y501, and an export's exit code beside a lost payload. [The last tester](the-testers-of-the-release.md#the-last-mends) only read Y420, and resumed no fleet for Y111's shorter window. Y370 has not run in TypeScript.
 - The mends of what the earlier second testers found: Y380 to Y383, Y386, and the age of a payer's answer about reports. At most their authors have rerun the testers' cases. Y380's test covers only its rule. One tester had only twenty minutes for Y286, Y287, Y323, Y360 to Y363 and Y385, and found Y390 to Y393.
 - K17, K43's new wait, K100, K111, K117, Y257's vouchers, and the last mends of Y111 and Y112, which need a resume with memory.
 - Y260, Y261, Y231, Y290, K92, Y234, Y299, Y322, Y206, Y331, and Z60's balancer. No tester's report names Y105, V32, M126, E22, J27, Y173, Y174, K89, K99, Y305, Y306 or the reviews' new warnings as run either.
@@ -82,7 +82,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 
 ## Changes that nobody else attacked on paper
 
-- The handover of a leader that stutters (Y392), the status's rule for an empty node (Y403), the split of an old spare file (Y400), and the brief opens that a calm node spares (Y376).
+- The word to removed nodes in a comparison (Y462), the handover of a leader that stutters (Y392), the status's rule for an empty node (Y403), the split of an old spare file (Y400), and the brief opens that a calm node spares (Y376).
 - The mends of Y266 to Y268, which let only an order spare silent nodes, and the mark after an expiry (Y288).
 - The four ways of the soundings (Y286, Y287), the mends of the census (Y360 to Y363), readiness after a wipe (Y323), and Y380 to Y386.
 - The mends of the collector's window (Y280 to Y282), the wait of a deadline (K43), and a roll call's late answers (Y299).
@@ -109,7 +109,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 | The test of a disk that is full to the last byte | It no longer shows that a node gives its spare room back. Only the unit tests of `ballast.rs` do |
 | The veto's test of M119 | It allows a place of up to 16, where it allowed 9 |
 | The bench's checker | It excuses a quota's refusal even in a run with no quota |
-| The bench's test of an abuser | It lets a notice be late. It demands that none is skipped, and that notices arrive and lead to approvals ([Y375](bugs/y375-two-tests-failed-once-under-load.md)) |
+| The bench's test of an abuser | It lets a notice be late. It demands that none is skipped, and that notices arrive and lead to approvals. It passes if a stream stops for good after some ([Y375](bugs/y375-two-tests-failed-once-under-load.md)) |
 | Both checkers of references | They allow a retry with the same payload to get a withdrawn decision (K12), and do not demand it. The independent check allows that even after a rotation, which is weaker than before |
 | The simulator's founders | Once a founding is refused at level 7, its operator finishes the upgrade (Z53) |
 | Two of the simulator's judges | One allows a report's `name_taken` after any loss of the whole fleet, though now only for a founding that was sent. One passes over a removed node that [lacked history beforehand](open-seeds.md#the-sweeps-before-the-release) |
@@ -122,7 +122,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 - A large sweep of seeds on the last fixes. The [large sweeps](open-seeds.md#the-sweeps-of-0110) ran long before them, and [the later ones](open-seeds.md#the-sweeps-before-the-release) are small. Y299's seed passes, but its schedule has shifted, so that does not confirm its fix.
 - `duplicates` has run once, and found 25 pairs, mostly of tests. Nobody has merged them.
 - Any run at scale since `72d05515`. So the costs of the census, of the soundings and of a starved leader's handover on a large fleet are only calculated.
-- A tester's record of clients' requests against every promise, after the last fixes. [The last large record](the-testers-of-the-release.md#the-clients-and-connectors) is of `9a8eecaf`, and [thirteen smaller runs](the-testers-of-the-release.md#the-last-fixes) are of `afbbfca5`.
+- A record of clients' requests on the very last commit. [The last one](the-testers-of-the-release.md#the-last-check) is of `49921001`, and [its judges excuse more than the promises do](the-testers-of-the-release.md#what-the-judges-let-pass) in some runs with a loss. None of its runs resumes a fleet, loses the gate's record, pays tokens or changes credentials.
 - Nobody has read the change of `so_does_one_whose_repair_waits_for_a_replica_that_is_away` [but its author](three-scripts-and-their-seeds.md), as far as the testers' reports say.
 - V32, V33, K17, M126, Y105, Y197, Y206, Y214, Y280 to Y282, Y299, Y322, Y323 and Y331 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
 - The spare room on XFS. With a spare file of 0.10.0 it has run only on tmpfs.
