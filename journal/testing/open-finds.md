@@ -96,7 +96,6 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - `can-stop --wipe` counts a disk that was accepted as empty once its replica is whole. `fleet status --via` an empty node has that node's old map.
 - A relay that is down from before an approval until after a backend's question never tracks it, and raises no alarm. Its search for stops believes an unsigned `past_retention`.
 - A [passing refusal](../payments/bugs/y411-a-passing-refusal-hid-stops.md) makes a webhook send `unread`, makes a watch give up pinning an epoch, and makes an export doubt that it is complete.
-- An export's error for an open decision that has lost its payload says that it will never be judged, although it can still pass.
 - An approval that a library's payer owes may be open again after a rollback, with its payload lost. By the code, `on_hold` then fails that feed.
 - A write-off with `--via` a node on an empty disk fails again and again with "an order needs most nodes to be up", and does not say to ask another node.
 - After a resume with memory, a lost approval that a library's payer owes reads `unsettled` until its time to submit has passed, and its committee's later approvals wait behind it.
