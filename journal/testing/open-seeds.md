@@ -315,6 +315,9 @@ Every seed from 3000000000 on has a shelf, damage and lost packs. The lower ones
 | 4100000647, 4100000782 | Product, a stall | Both stores lost a pack whose first entries a retention of 2 s then dropped, before the window had passed. We printed when each node dropped them. Every certificate was still given | Open, as [Y324](../storage/bugs/y324-a-lost-pack-that-the-retention-has-cut.md) |
 | 4100000704 | Judge | "Damage has cost a node its history". A node was removed and wiped, and its shards left it before it had copied their history. It lacked the same 18 entries before any damage was done | The judge passes over a removed node that lacked history beforehand, and the seed then passes. We did not trace why that node keeps its stale replicas |
 | 2310000476 | Product, after a wrong step by the operator | As in 2200005034, the report's `name_taken` was true, and the corrected judge passes it. But here the kept node was stopped by a stale denial, and the operator then gave up the shard's last ledger | Open, as [Y461](../consensus/bugs/y461-a-denial-outlives-its-ledger.md) |
+| 2300004931 | Product, a lasting stall | After a power cut, only a removed node had a shard's last record. It waited for two dead nodes, and their write-off waited for it | Mended, as [Y462](../consensus/bugs/y462-a-removed-node-waits-for-the-dead.md) |
+| 2300007907 | Judge | A shard had lost all its voters and its older history. The certificate of a decision that was still open read `on_hold`, as the manual has said since `b019e41e`. The checker knew only `interrupted` there | It takes both on the same conditions, and the seed then passes |
+| 2300009376 | Product, a stall | Readers of old certificates evicted each other's entries from the shelf's cache | Open, as [Y463](../storage/bugs/y463-readers-of-the-shelf-evict-each-other.md) |
 
 ## Three seeds of 0.4.0
 

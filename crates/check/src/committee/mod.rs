@@ -155,8 +155,8 @@ impl Committee {
             (_, Answer::BadProof(_)) => Err(breach!(Proof, "the proof does not verify")),
             (_, Answer::Refused(Refusal::NoSuchCommittee)) => self.handle_absence(ask, moment),
             (Ask::Report(_) | Ask::Reports, _) => self.handle_reports(ask, answer, moment),
-            // A loss may take a decision's signatures, and leave the rest.
-            (Ask::Certificate(item), Answer::Refused(Refusal::Interrupted))
+            // A loss may take a decision's signatures, and leave the rest. One that is still open reads `on_hold`.
+            (Ask::Certificate(item), Answer::Refused(Refusal::Interrupted | Refusal::OnHold))
                 if self.decisions.get(&item).is_some_and(|it| it.item.may_be_lost(moment)) =>
             {
                 if let Some(held) = self.decisions.get_mut(&item).map(|it| &mut it.item.held) {

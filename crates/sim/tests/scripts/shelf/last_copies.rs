@@ -219,6 +219,46 @@ fn a_certificate_is_given_though_its_votes_lie_in_more_of_the_shelf_than_the_cac
     assert!(script.world.ids().any(|id| script.world.metrics(id).unwrap().shelf_fetches >= 24));
 }
 
+/// How many of so many certificates are given in 10 s, if all are asked for at once. Each has 100 kB, and the cache 1 MiB.
+fn certificates_given_at_once(count: usize) -> usize {
+    let mut script = ordered(3, None);
+    let requests = Vec::from_iter((0..count).map(|_| {
+        let item = script.sign_open_of(0, 2000, Payload(vec![7; 100_000].into()));
+        script.send(0, item.request.clone()).unwrap();
+        script.send(0, item.vote(Choice::Approve)).unwrap();
+        Request::Certificate {
+            committee: script.name,
+            id: item.id,
+            generation_id: None,
+            times: false,
+        }
+    }));
+    script.world.sleep(4 * SHELVED_MS);
+    (0..3).for_each(|id| _ = script.world.machine(id).slow_lanes_ms.insert(Lane::Lookup, 5));
+    (0..).zip(&requests).for_each(|(ticket, it)| script.world.submit(0, ticket, it.clone()));
+    let (until, mut given) = (script.world.now() + 10_000, 0);
+    while script.world.now() < until && given < count {
+        for (ticket, answer) in script.world.advance(until) {
+            match answer {
+                Ok(_) => given += 1,
+                Err(_) => script.world.submit(0, ticket, requests[ticket as usize].clone()),
+            }
+        }
+    }
+    given
+}
+
+#[test]
+fn certificates_that_fit_the_cache_together_are_all_given() {
+    assert_eq!(certificates_given_at_once(8), 8);
+}
+
+#[test]
+#[should_panic(expected = "open bug Y463")]
+fn certificates_that_do_not_fit_the_cache_together_are_given_too() {
+    assert_eq!(certificates_given_at_once(40), 40, "open bug Y463");
+}
+
 /// The replica cannot start, so it has no list of packs, and its checkpoint is from before that pack anyway.
 #[test]
 fn a_replica_that_was_down_gets_a_damaged_entry_that_its_peers_have_shelved() {
