@@ -30,7 +30,9 @@ The first version had [three faults](bugs/y360-faults-of-the-census.md), and the
 
 ## Cost
 
-By calculation, a busy fleet of any size pays two waves and one write of each witness a minute, and an idle one nothing. The write has about 35 bytes for each shard, and two for each node. The shards' part counts up to three times while nodes are down. No answer waits for any of it, so regions add nothing. No run had 3,000 nodes.
+By calculation, a busy fleet of any size pays two waves and one write of each witness a minute, and an idle one nothing. The write has about 35 bytes for each shard, and two for each node. The shards' part counts up to three times while nodes are down. No answer waits for any of it, so regions add nothing.
+
+[On 3,000 nodes](../fleet/three-thousand-before-the-release.md), a census was measured at two waves and 28 MB. It also makes each comparison about four times as large there ([Y490](bugs/y490-a-comparison-carries-the-census.md)).
 
 If most disks go back unnoticed and the power fails, a minority that has the newest records no longer heals the fleet by itself. The operator must choose it.
 

@@ -35,6 +35,6 @@ That model also expected the copy's link to leak through the shard's log, before
 
 Nothing is sent in calm times, or when one node restarts, or after a power cut that left the disks equal. Otherwise it is about one roll call for each shard whose ledgers differ, with no sync.
 
-In the witnesses' own simulator, 512 nodes and 8 shards lost power after a third of the nodes had missed each shard's last rotation. The boot took 230 messages for each node and 220 ms, against 194 and 145 ms at level 8. `boot.rs` pins that count. No run had 3,000 nodes.
+In the witnesses' own simulator, 512 nodes and 8 shards lost power after a third of the nodes had missed each shard's last rotation. The boot took 230 messages for each node and 220 ms, against 194 and 145 ms at level 8. `boot.rs` pins that count. Of [three power cuts of 3,000 nodes](../fleet/three-thousand-before-the-release.md#power-cuts-of-all), two had no comparison, and the slowest had about 126 ([Y490](bugs/y490-a-comparison-carries-the-census.md)).
 
 A lagging or empty node that meets only recovering ones now waits for the rest of the fleet before it gets their records. Three tests had set up a node that copies a lone peer. They now do that at level 8, and two of them also check that it does not happen at level 9.

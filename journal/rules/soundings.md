@@ -61,6 +61,8 @@ By calculation:
 - Across regions a lost packet costs an ending lock up to about twice the round trip.
 - Below level 9 the clock uses reads and the old cap, so all these bugs last until `finish-upgrade`.
 
+[On 3,000 nodes](../fleet/three-thousand-before-the-release.md#an-ending-time-lock-on-every-shard), with an ending lock on every shard, we measured about 6.7 waves a second and 7 cores. The reads that they replaced took 14. Each is one run.
+
 ## One node's fault
 
 As first built, all soundings went one way, and the clock took a fault of any node on it for the fleet's. [Y286 and Y287](bugs/y286-one-stuttering-node-stops-every-lock.md) added three more ways, and an excuse for the leader's own pauses, which [Y392](bugs/y392-frozen-replicas-let-a-lock-beat-vetoes.md) replaced with a handover.

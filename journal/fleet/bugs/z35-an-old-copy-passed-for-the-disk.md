@@ -48,7 +48,7 @@ The note is one sector that is overwritten in place. So a node that cannot repla
 
 **Left.** A snapshot counts if no record was noted after it. Decisions make a record only once a minute. The note follows the disk by a beat, and a power cut can take the last half minute of it. `nor_does_a_snapshot_from_just_before_a_power_cut` is expected to fail. A snapshot that comes back with the note counts too.
 
-**Cost.** No sync. One write of 512 bytes into the page cache for each beat in which a ledger has grown, off the loop's thread, whatever the fleet's size. A start after a crash reads its ledgers' ends twice.
+**Cost.** No sync. One write of 512 bytes into the page cache for each beat in which a ledger has grown, off the loop's thread, whatever the fleet's size. [On 3,000 nodes](../three-thousand-before-the-release.md) at the peak, the threads that write it were measured at half a core in all. A start after a crash reads its ledgers' ends twice.
 A machine whose two volumes are imaged apart comes back as empty if the list's is the later.
 
 **Test.** `nor_does_a_snapshot_from_a_run_that_ended_in_a_crash`, whose planted bug is `a-crash-leaves-no-progress`. The drills that put a disk back behind a node's back now remove the note.

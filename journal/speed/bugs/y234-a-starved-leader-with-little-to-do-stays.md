@@ -20,4 +20,4 @@ Z81's fix had also taken a case from the test of a starved node, which first gav
 
 **Tests.** `a_loop_that_sleeps_through_a_part_of_each_stall_seems_starved_throughout` in [`trend.rs`](../../../crates/shard/src/load/trend.rs), and `a_starved_node_leads_nothing_and_forwards_little_until_it_is_fed` as it was before.
 
-**Cost.** Not measured. Among thousands of nodes, a leader whose work doubles in a burst of its machine may hand over again, as before Z81's last rule. Release 0.10.0 still leaves a light shard sooner.
+**Cost.** [On 3,000 nodes](../../fleet/three-thousand-before-the-release.md) with quiet hosts, three runs of the peak had 7, 0 and 2 elections, against 0, 2 and 1 before. Noisy hosts were not measured. Among thousands of nodes, a leader whose work doubles in a burst of its machine may hand over again, as before Z81's last rule. Release 0.10.0 still leaves a light shard sooner.
