@@ -152,3 +152,16 @@ pub(crate) fn advance(cx: &mut Context) -> Result<(), Error> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every message of a comparison carries it, and a slow start of such a fleet sends hundreds of thousands.
+    #[test]
+    #[should_panic(expected = "open bug Y490: ")]
+    fn a_census_names_three_thousand_holders_in_under_a_kilobyte() {
+        let bytes = encode(&Census { heads: Vec::new(), holders: (0..3000).collect() }).len();
+        assert!(bytes < 1000, "open bug Y490: it takes {bytes} bytes");
+    }
+}

@@ -12,4 +12,4 @@ We do not know how much they lengthened that start. Its machines were about 55% 
 
 **Not mended,** and not tried. It was found in the last hour before the release, and a cure changes a message that guards against a copy's disk. The census could name its holders by a bitmap, in 375 bytes, or by those that it missed.
 
-**Test.** None. It has shown only at this size.
+**Test.** `a_census_names_three_thousand_holders_in_under_a_kilobyte` in the witness's `census.rs` is expected to fail. It shows only the size. Nothing tests how many comparisons a slow start begins.
