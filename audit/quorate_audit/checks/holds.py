@@ -1,5 +1,6 @@
 """The executor pays nothing while frozen, and holds exactly what rests on a revoked key.
 
+It may also hold what rests on a key that has left and is reported.
 It is judged by the epoch that it names, and by those that were certainly or possibly live.
 """
 
@@ -11,6 +12,7 @@ from ..jury import Jury, deciders
 from ..record import Execution
 from ..wire import Json
 from .history import History, Item
+from .revocations import Revocations
 from .rules import Findings, Rule
 
 
@@ -19,6 +21,7 @@ def check(history: History, findings: Findings) -> None:
     until = min((loss.start for loss in losses), default=inf)
     excused: defaultdict[str, dict[str, int]] = defaultdict(dict)
     """By state and id, the last epoch that can have been live at its release."""
+    revocations = Revocations(history)
     for life in history.record.executions:
         if not 0 < life.end < until:
             continue
@@ -30,7 +33,9 @@ def check(history: History, findings: Findings) -> None:
         for held in life.released:
             if approval := _Approval.of(history, held):
                 latest = excused[life.state][held] = newest[approval.item.committee]
-                due = approval.must_be_held(latest)
+                due = approval.must_be_held(latest) or approval.may_be_reported(
+                    revocations, latest, life.end
+                )
                 findings.expect(Rule.HOLD_DUE, due, life, approval.item.submissions[0])
 
 
@@ -101,6 +106,14 @@ class _Approval:
             return False
         stands = Jury(captured, self.item.body).approves(self._approvers - stolen)
         return opener in stolen or not stands
+
+    def may_be_reported(self, revocations: Revocations, newest: int, end: float) -> bool:
+        """Under an epoch up to `newest`, one of its keys had left and can have stood accused."""
+        return any(
+            self.retired(number) & revocations.accused(epoch, end)
+            for number in range(self._captured + 1, newest + 1)
+            if (epoch := self._epoch(number))
+        )
 
     def _epoch(self, number: int) -> Json | None:
         return self.history.epoch(self.item.committee, number)

@@ -58,6 +58,15 @@ class Revocations:
             for cause in filter(None, causes)
         )
 
+    def accused(self, live: Json, end: float) -> set[str]:
+        """The keys that proposals can have accused by then, and that this epoch has not settled."""
+        return {
+            key
+            for each in self._left_by(live)
+            if any(call.sent < end and not call.refusal for call in each.item.submissions)
+            for key in each.keys.difference(wire.revoked(live))
+        }
+
     def _has_only_removed(self, live: Json, revocation: _Revocation) -> bool:
         """A proposal reports the keys that it would revoke, and a rival may then unseat one."""
         seated = revocation.keys.intersection(wire.holders(self._history.parent(revocation.item)))
