@@ -1,6 +1,6 @@
 # The independent check on level 9
 
-> `audit/run` now passes. Two full runs made 3.9 million calls under 274 faults, and all 117 rules held. It found no bug in the service, and three in itself. One of those explains most of its failures on 0.10.0.
+> Two full runs of `audit/run` passed, with 3.9 million calls under 274 faults. They found three bugs in the check, one of which explains most of its failures on 0.10.0. **A third run, on the release candidate, failed.** It broke one rule by a bug of the check, and one by an old and harmless bug of inbox streams, which is open.
 
 ## The problem
 
@@ -8,7 +8,7 @@ No full run of the [independent check](../../audit/README.md) had passed on 0.10
 
 ## The runs
 
-These are all the runs. They used a release build of `9a8eecaf`, so **fixes that landed later were not checked here.** Each had a network namespace of its own and its data in memory. They shared eight cores that nothing else used, on a machine whose other 24 were busy. No node's log has a panic.
+[The release candidate's run](#the-release-candidate) came later. These used a release build of `9a8eecaf`, so **fixes that landed later were not checked here.** Each had a network namespace of its own and its data in memory. They shared eight cores that nothing else used, on a machine whose other 24 were busy. No node's log has a panic.
 
 | Run | Seed | Calls | Faults | Seconds | Result |
 |---|---:|---:|---:|---:|---|
@@ -66,6 +66,17 @@ Before those, we ran each cluster by itself, three at a time. The first three ha
 | [Y432](bugs/y432-the-audit-exceeded-a-quota-with-exempt-reads.md), in `tenants` | Reads of the history now pass a used-up quota | The check uses pages of the feed |
 
 No limit has changed.
+
+## The release candidate
+
+One full run on `49921001`, with seed 259167, made 1,855,193 calls under 137 faults. It **failed**, and broke two rules.
+
+| Rule | Breaches | Cause | Now |
+|---|---|---|---|
+| The executor holds nothing else | 2 of 197, in `backups` | The check did not know that the executor now holds for a key that has left and is reported | [Y510](bugs/y510-the-audit-knew-no-hold-for-a-reported-leaver.md), fixed |
+| An inbox stream shows only what concerns its keys | 1 of 85,293, in `crashes` | A stream that joined on a paused node got the live epoch, in place of the one that had removed its keys. So does a stream of 0.10.0 | [Y511](../serving/bugs/y511-a-joining-stream-gets-a-later-epoch.md), open |
+
+We judged the same records again after the fix of Y510, and only the breach of Y511 was left. Its rule is unchanged, so a later run can fail by it too.
 
 ## The four failed runs of 0.10.0
 

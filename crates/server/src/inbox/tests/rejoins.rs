@@ -107,6 +107,37 @@ fn only_the_shard_whose_news_was_missed_begins_anew_and_the_stream_says_so_first
 }
 
 #[test]
+#[should_panic(expected = "open bug Y511: ")]
+fn a_stream_that_joins_while_its_node_lags_gets_no_epoch_past_its_keys_removal() {
+    let (mut node, mut random) = (Node::new(1 << 24), SmallRng::seed_from_u64(0));
+    node.hear(0, &mut random);
+    let (shard, subscriber) = &mut node.shards[0];
+    node.id = node.mailboxes.open(shard.keys(), vec![0], &[0], Form::Protobuf);
+    subscriber.enlist(node.id);
+    let (name, heir) = (shard.live[0].committee(), SecretKey::from_seed([2; 32]).public_key());
+    let config = Config::new(vec![Member::voter("heir".parse().unwrap(), heir)], 1);
+    shard.live[0] = shard.live[0].successor(config).unwrap().into();
+    shard.log.push(shard.epoch(0));
+    let removal = shard.live[0].number();
+    shard.rotate(0);
+
+    for _ in 0..100 {
+        node.ask(0, |shard, asked| {
+            let mut answer = shard.answer(asked, &mut random);
+            if let Ok(Reply::Notices(page)) = &mut answer {
+                page.standing.retain(|it| it.committee != name);
+            }
+            answer
+        });
+        for notice in node.read().unwrap() {
+            let Notice::Epoch(epoch) = notice else { continue };
+            let is_due = epoch.committee() != name || epoch.number() <= removal;
+            assert!(is_due, "open bug Y511: it got epoch {}", epoch.number());
+        }
+    }
+}
+
+#[test]
 fn a_stream_ends_if_its_node_misses_a_shards_news_again_before_it_has_caught_up() {
     let (mut node, mut random) = (Node::new(1 << 24), SmallRng::seed_from_u64(0));
     node.hear(0, &mut random);
