@@ -43,7 +43,7 @@ These have a next step that is already known:
 
 ### With no test that is expected to fail
 
-The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y400, Y321, Z2, Y241, Z83, Y183, Z82, K78, K81, Y234, V18 and Z76. Lossy links, the slow payments beside a shelved transfer, and an export's wrong word for an open decision with no payload have neither an id nor a test. Y371 has no test either, and that table names the tests that show only part of their row.
+The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y400, Y321, Z2, Y241, Z83, Y183, Z82, K78, K81, Y234, V18 and Z76. Lossy links and the slow payments beside a shelved transfer have neither an id nor a test. Y371 has no test either, and that table names the tests that show only part of their row.
 Z53's row is the only wrong payment among them, and only released programs act in it.
 
 ### Only weighed on paper

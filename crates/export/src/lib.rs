@@ -51,6 +51,11 @@ pub enum Refused {
     /// Part of the period is lost, or past the retention.
     #[error("{0}")]
     Incomplete(Refusal),
+    /// This decision has no certificate, and may yet pass.
+    #[error(
+        "decision {0} is open, and has lost its payload or a signature; --allow-gaps lists it without them"
+    )]
+    Unproven(quorate_protocol::Id),
 }
 
 /// What an export needs of the program that makes it, which knows what it trusts.

@@ -454,8 +454,11 @@ impl Export {
                 }
                 // It has been dropped since it was listed, and the coverage says so.
                 Err(Failure::Refused(Refusal::PastRetention)) => _ = dropped.insert(id),
-                Err(Failure::Refused(Refusal::Interrupted | Refusal::OnHold { .. })) => {
-                    return Err(Failure::from(Refusal::Interrupted)).context(format!(
+                Err(Failure::Refused(Refusal::OnHold { .. })) => {
+                    return Err(Refused::Unproven(id).into());
+                }
+                Err(why @ Failure::Refused(Refusal::Interrupted)) => {
+                    return Err(why).context(format!(
                         "decision {id} has lost its signatures; --allow-gaps lists it without them"
                     ));
                 }

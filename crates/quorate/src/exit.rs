@@ -52,6 +52,7 @@ fn classify(error: &anyhow::Error) -> (u8, &'static str) {
         Some(Stop::Incomplete(_)) => (UNKNOWN, "partly_done"),
         None => match error.downcast_ref() {
             Some(Refused::Usage(_)) => (USAGE, "usage"),
+            Some(Refused::Unproven(_)) => (UNKNOWN, "undecided"),
             Some(Refused::Incomplete(why)) => (REFUSED, quorate_api::code(&why.clone().into())),
             None => match error.downcast_ref() {
                 Some(Distrust::Unverified(_)) => (7, "unverified"),

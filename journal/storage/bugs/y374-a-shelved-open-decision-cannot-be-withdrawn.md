@@ -26,4 +26,4 @@ If the certificate reads so or gets no answer, `decision reject`, `withdraw` and
 
 **Tests.** `a_decision_that_can_still_pass_does_not_read_interrupted_once_its_pack_is_lost` in [`stalls.rs`](../../../crates/sim/tests/scripts/shelf/stalls.rs), which was expected to fail, and `an_open_decision_whose_payload_is_lost_can_be_ended_but_not_approved` in [`shelf.rs`](../../../crates/quorate/tests/users/shelf.rs). In the first case, on real processes, the rejection now counts, both with the stores down and with the pack lost. Its withdrawal comes after that, and so still fails.
 
-**The mend broke two readers,** which a model tester found on real processes within minutes (Y447). Both knew a lost certificate only as `interrupted`. So `audit export --allow-gaps` failed until the decision ended, and a library's inbox ended when a thaw made it read such a decision again. Both now take `on_hold` as they took that. An export or an inbox of 0.10.0 still fails so. The simulator's `an_open_decision_outlives_a_lost_history_without_its_certificate` had asserted the wrong answer, and a second model changed that one line.
+**The mend broke two readers,** which a model tester found on real processes within minutes (Y447). Both knew a lost certificate only as `interrupted`. So `audit export --allow-gaps` failed until the decision ended, and a library's inbox ended when a thaw made it read such a decision again. Both now take `on_hold` as they took that. The export's error took three tries: the first changed its exit code, which a test caught, and the second called the open decision never judged, which a tester caught. An export or an inbox of 0.10.0 still fails so. The simulator's `an_open_decision_outlives_a_lost_history_without_its_certificate` had asserted the wrong answer, and a second model changed that one line.

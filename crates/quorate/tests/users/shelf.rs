@@ -168,7 +168,7 @@ fn an_open_decision_whose_payload_is_lost_can_be_ended_but_not_approved() {
             |command| format!("quorate decision {command} treasury {id} {keys} -y -c relayed.toml");
         desk.exits(3, &run("approve"), "its payload is lost");
         let export = format!("quorate audit export treasury -c relayed.toml --out {id}.jsonl");
-        desk.exits(6, &export, "--allow-gaps lists it without them");
+        desk.exits(6, &export, &format!("decision {id} is open, and has lost its payload"));
         desk.exits(0, &run(command), "its payload cannot be read");
         assert_eq!(desk.json(&format!("quorate decision show treasury {id}"))["outcome"], outcome);
     }
