@@ -63,7 +63,8 @@ def check(record: Record, findings: Findings) -> None:
         if (about := opens.get(given_id(call) or call.item)) and (shown := _outcome_in(call)):
             about.shown.append((call, shown))
     _mark_stops(opens, calls)
-    judge = _Judge(History(replace(record, calls=[])), findings)
+    epoch_reads = [call for call in calls if call.kind == "epoch" and call.done]
+    judge = _Judge(History(replace(record, calls=[])), findings, epoch_reads)
     for rivals in by_reference.values():
         for first, second in combinations([each for each in rivals.values() if each.shown], 2):
             judge.check_pair(first, second)
@@ -128,6 +129,7 @@ def _outcome_in(call: Call) -> str | None:
 class _Judge:
     history: History
     findings: Findings
+    epoch_reads: list[Call]
 
     def may_be_lost(self, earlier: Call, later: Call) -> bool:
         """A shard that finds a loss may give up older items too. A fleet or a backup does not."""
@@ -190,12 +192,21 @@ class _Judge:
             return
         self.findings.expect(Rule.REFERENCE_RETRY, given_id(again) == given_id(first), again, first)
 
+    def _may_be_live(self, signed: _Open, call: Call) -> bool:
+        """Whether the epoch of the decision that it was given can have been live when it began."""
+        return not any(
+            read.committee == call.committee
+            and read.received < signed.first_sent
+            and read.reply["epoch"] > call.reply["tally"]["epoch"]
+            for read in self.epoch_reads
+        )
+
     def _is_rightly_given(self, signed: _Open, call: Call, given: _Open | None) -> bool:
         if given is None or given is signed:
             return given is signed and call.done
         freed = given.first_as(*_FREEING)
         # A withdrawal keeps the reference against the same payload, until a rotation.
-        is_retry = call.done and given.first_as("withdrawn")
+        is_retry = call.done and given.first_as("withdrawn") and self._may_be_live(signed, call)
         was_free = freed and freed.received < signed.first_sent and not is_retry
         return (given.payload == signed.payload) == call.done and not (
             freed and was_free and not self.may_be_lost(freed, call)
