@@ -169,6 +169,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y460: the status offered to keep an empty ledger](consensus/bugs/y460-the-status-offered-an-empty-ledger.md)
 - [Y461: a denial outlives the ledger that made it](consensus/bugs/y461-a-denial-outlives-its-ledger.md): Open. It has shown only in the simulator, and only after an operator had left the runbook.
 - [Y462: a removed node's comparison waited for a dead node for ever](consensus/bugs/y462-a-removed-node-waits-for-the-dead.md)
+- [Y490: in a slow start of 3,000 nodes, comparisons send gigabytes](consensus/bugs/y490-a-comparison-carries-the-census.md): Open. Every comparison carries the whole census, so each of its messages has 10 kB at that size. It cost only time. No release has it.
+- [Y502: a disk that left a copy before its census wins (open)](consensus/bugs/y502-a-disk-that-left-a-copy-before-its-census.md): After a power cut, one such disk undoes the original's approvals and brings in the copy's epoch, although that copy did take a census. It is more of what the fix of Y205 left.
 - [Z76: two troubles that were each seen once](consensus/bugs/z76-two-troubles-that-were-seen-once.md): Open. A replica stayed unsure for 150 s, and a test of rival proposals failed with its message lost. The first is not traced, and the second was most likely a stall, which the test now allows for.
 
 ## The fleet
@@ -211,6 +213,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The tags and layouts of level 8](fleet/the-tags-of-level-8.md): One table of every number that level 8 takes or reserves. Several features change formats in one release, and a tag that is hashed or stored can never be given again.
 - [Three levels at once](fleet/three-levels-at-once.md): Release 0.11.0 adds level 9 and still runs at level 7, where each earlier release spoke only two levels.
 - [3,000 nodes at level 9](fleet/three-thousand-at-level-9.md): On the same noisy machines, the peak now takes 62 cores where 0.10.0 takes 99, and its p99 is near that of 300 nodes. Most goals for cores, storms, zones and restarts are still missed.
+- [3,000 nodes before the release of 0.11.0](fleet/three-thousand-before-the-release.md): The last fixes add about two cores to 52 at the peak, and two power cuts of all lost nothing. Both starts were slower than the control's. A starved machine may explain that, and we could not rule the fixes out.
 - [Upgrading a real fleet from 0.7.0](fleet/upgrading-from-070.md): Both the documented upgrade and a wrong one lost nothing, but the next scheduled backup destroyed the way back.
 - [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
 - [Witnesses: one replicated ledger for each shard](fleet/witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
@@ -334,6 +337,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y443: after an order of a shelf or of leading zones, no node could read the roster's news](fleet/bugs/y443-the-rosters-news-could-not-be-read.md): Mended. Release 0.10.0 has it too. It broke promises P1 and S with a minority of old disks, and stranded a node in plain use.
 - [Y444: a revived node that first ran 0.9.0 could not be upgraded](fleet/bugs/y444-a-revived-node-of-090-could-not-be-upgraded.md): Mended. It is what the fix of Y321 had left, and no release has it.
 - [Y480: `can-stop` says no for half a minute after a staggered start (open)](fleet/bugs/y480-can-stop-says-no-after-a-staggered-start.md): A node goes on naming a peer as unreached for 30 s after its last probe, although that peer has started since.
+- [Y504: a lossy link without BBR, or a narrow one, causes elections (open)](fleet/bugs/y504-a-lossy-link-without-bbr.md): Heartbeats wait behind entries on a full link. It is what the move to BBR left, and it costs only time.
 - [Z33: a restored fleet could start empty and healthy](fleet/bugs/z33-a-restored-directory-was-marked-new.md)
 - [Z34: a restore refused a true chain](fleet/bugs/z34-a-restore-refused-a-true-chain.md)
 - [Z35: an old copy passed for the disk, and undid a revocation](fleet/bugs/z35-an-old-copy-passed-for-the-disk.md)
@@ -493,6 +497,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y372: one shelved open decision stops a signer while the stores are down](storage/bugs/y372-a-shelved-open-decision-stops-a-signer.md): An inbox's page failed if one of its entries needed a store, and the signer then voted on nothing new. The shard now puts that decision off, and the stream is told of it once a store is back.
 - [Y374: a shelved open decision cannot be withdrawn while the stores are down](storage/bugs/y374-a-shelved-open-decision-cannot-be-withdrawn.md): The command line read a decision before it voted, and if the pack was lost, that read called an open decision `interrupted`. It now reads `on_hold`, and a rejection, a withdrawal or a stop needs no payload.
 - [Y400 and Y401: a full disk after an upgrade from 0.10.0](storage/bugs/y400-an-upgraded-node-lost-its-spare-room.md)
+- [Y463: many readers of the shelf evict each other's entries](storage/bugs/y463-readers-of-the-shelf-evict-each-other.md): Open. It has shown only in the simulator, whose cache is a 64th of a node's. Nothing is lost, and no answer is wrong.
 - [Z30: A damaged base made a node drop its whole archive](storage/bugs/z30-a-damaged-base-dropped-the-archive.md)
 - [Z31: a backup deleted the last copy of what the shelf had lost](storage/bugs/z31-a-backup-deleted-the-last-copy.md)
 - [Z31, first half: Nodes dropped entries that both stores had lost](storage/bugs/z31-nodes-dropped-what-both-stores-had-lost.md)
@@ -582,6 +587,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y161: honest payers use up the pace of the ledgers' reads](serving/bugs/y161-paced-reads-fail-while-a-shard-is-down.md)
 - [Y162: attestations that wait for a down shard fill a node](serving/bugs/y162-attested-decisions-fill-a-node.md)
 - [Y387: after a restore, honest proofs that run at once time out](serving/bugs/y387-proofs-at-once-time-out.md): A front held long proofs to a rate, so those at the end of its line timed out. It now holds none while a restored fleet has yet to close proving.
+- [Y511: A stream that joins on a lagging node gets a later epoch than its key's removal](serving/bugs/y511-a-joining-stream-gets-a-later-epoch.md): Open. The notice is true and shows that the key has left, but it is not the one that the manual promises. 0.10.0 does the same.
 - [Z7: A thief with the backend's token kept out every stop](serving/bugs/z07-a-thief-kept-out-every-stop.md)
 - [Z56: One tenant stopped every node by reading a founding](serving/bugs/z56-reads-of-a-founding-stopped-every-node.md)
 - [Z57: Attestations of a down shard took a node past its memory, and stalled the sound shards](serving/bugs/z57-attestations-of-a-down-shard.md)
@@ -930,6 +936,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y411: a passing refusal made the relay skip stops for good](payments/bugs/y411-a-passing-refusal-hid-stops.md): The relay took any refusal of a certificate for its loss, even one of its token. It now passes over a stop only if the refusal says that it is gone.
 - [Y440: an upgraded gate signed a false `never` of 0.10.0 anew](payments/bugs/y440-an-upgraded-gate-signed-a-false-never.md): Mended. It broke promise G, and no release has it.
 - [Y445: an export showed a failed transfer like a paid one](payments/bugs/y445-an-export-showed-a-failed-transfer-like-a-paid-one.md): Mended.
+- [Y503: a shelved open transfer slows its vault while both stores are down (open)](payments/bugs/y503-a-shelved-open-transfer-slows-its-vault.md): Each new payment of that vault takes about 30 s in place of 2. It costs only time.
 - [Z1: The gate paid a stopped transfer on a departed node's receipt](payments/bugs/z1-the-gate-paid-a-stopped-transfer.md)
 - [Z2: An interrupted `add` left an address that could not pay, or stopped the gate](payments/bugs/z2-an-interrupted-add.md)
 - [Z3: the advice for a hold paid twice](payments/bugs/z3-the-advice-for-a-hold-paid-twice.md)
@@ -1061,7 +1068,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Testing level 9, and then its mends](testing/testing-level-9-and-its-mends.md): Three testers took the whole system, and six more then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
 - [Tests and documents that gave way](testing/tests-that-gave-way.md): Which weakened tests and promises of 0.8.0 are restored, and what a second reader said of the tests that changed since.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
-- [The independent check on level 9](testing/the-audit-on-level-9.md): `audit/run` now passes. Two full runs made 3.9 million calls under 274 faults, and all 117 rules held. It found no bug in the service, and three in itself. One of those explains most of its failures on 0.10.0.
+- [The independent check on level 9](testing/the-audit-on-level-9.md): Two full runs of `audit/run` passed, with 3.9 million calls under 274 faults. They found three bugs in the check, one of which explains most of its failures on 0.10.0. **A third run, on the release candidate, failed.** It broke one rule by a bug of the check, and one by an old and harmless bug of inbox streams, which is open.
 - [The floor, stamps and signed reads on real processes](testing/the-floor-stamps-and-signed-reads-on-real-processes.md): A model that wrote none of these tried to break them from the manual, with the command line, release 0.9.0 and a relay of its own. It found no loss and no wrong payment, and two smaller faults.
 - [A second reading of the last changes in 0.8.0](testing/the-last-changes-of-080.md): Five late changes were read against the code that they replaced. We found no wrong answer, one needless refusal and one stricter read.
 - [The last check of release 0.8.0, by a model that wrote none of its features](testing/the-last-check-of-080.md): The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
@@ -1069,7 +1076,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The last cures of level 8, tried on real processes](testing/the-last-cures-on-real-processes.md): A model that wrote none of them tried the cures of C7, E33, M96, B13, B23, D2 and V27, and ran the older scripts that were left. It broke C7 in two ways, which are now mended, and saw one silent run of an executor that it cannot explain. The others held, but B23's last case was not reached.
 - [The scripts that first showed each bug, run on level 8](testing/the-older-cases-on-0100.md): On the release candidate, 76 of the 77 scripts that ran for the bugs of 0.8.0 exit with 0, and the other shows a known issue. So do 16 of 17 for the bugs of 0.9.0, and the other does once it takes the check's mended damage. None showed a loss, a wrong answer or a regression.
 - [The shelf, tried on real processes](testing/the-shelf-on-real-processes.md): A model that wrote none of the shelf killed its nodes, rolled them back and spoiled its stores. No answer was wrong. The scrubber never mended a pack that was cut to no bytes, so a second fault could lose it. `bbb3babc` has the fix.
-- [The testers of the release](testing/the-testers-of-the-release.md): Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs. A last record of clients' requests broke no promise.
+- [The testers of the release](testing/the-testers-of-the-release.md): Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs. A last record of clients' requests broke no promise, but the tester after it found one more narrow loss, which is open.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
 - [K106: three scripts that passed only with their own seed](testing/three-scripts-and-their-seeds.md): Two had shown faults of the nodes, which were mended without the list of finds being told. The third had a premise that held only by luck.
 - [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried the cure of M102 on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.
@@ -1109,3 +1116,4 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y430: The audit's gRPC calls fell behind whenever its client was busy](testing/bugs/y430-the-audits-grpc-fell-behind.md): Fixed. gRPC finished one operation in each turn of the client's event loop, so the audit's waits ran out on a sound fleet.
 - [Y431: The audit's flood was no overload on a quiet core](testing/bugs/y431-the-audits-flood-was-no-overload.md): Fixed, by replacing the test. If the nodes carry the flood, the audit repeats it at three times the rate.
 - [Y432: The audit exceeded a quota with reads that may now pass it](testing/bugs/y432-the-audit-exceeded-a-quota-with-exempt-reads.md): Fixed. It uses pages of the feed, and the rule is the same.
+- [Y510: The audit did not know the executor's hold for a reported key that has left](testing/bugs/y510-the-audit-knew-no-hold-for-a-reported-leaver.md): Fixed in the check. The executor did what the manual says.

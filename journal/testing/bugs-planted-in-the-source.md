@@ -86,3 +86,7 @@ At `9a8eecaf`, 371 of the 378 listed tests caught their bug. Later defences hid 
 The seven old tests stay as they were, since they now show that the defences work together. The list names the new ones in their place, and each of those fails with its bug and passes without it. Only these seven bugs were run again.
 
 The census and the note each have planted bugs of their own, which were caught. So a new guard that is well tested can still blunt the tests of older ones, and only a full run shows that.
+
+## The run before the release
+
+At `3f9d82ae`, all 384 listed tests ran, and 383 caught their bug. [K12's fix](../clients/bugs/k12-a-retry-undid-a-withdrawal.md) hid `stop-frees-the-reference`, since a withdrawn decision now keeps its reference too, until a rotation. Its test now also retries after a rotation, and catches it. The others did not run again on the few fixes that came later.

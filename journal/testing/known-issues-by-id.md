@@ -6,14 +6,15 @@
 
 **The choice.** Each row now has a symptom, a cause, a way round and a test, and the rows are grouped by symptom, worst first. The ids stay in the tests, as `open bug ID`, and in the names of the journal's files. When you add or mend a known issue, change this table too.
 
-Y205 is what is left of [Y101](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left). Y194 is in [two late locks](two-late-locks-across-regions.md), K78 in [the shelf's entry](../speed/the-shelf-at-the-peak.md), and K81 in [the mark's](../speed/the-mark-in-the-second-wave.md). K15, K23, K30, K47, K74 and K103 [share a file](../rules/choices-past-the-bounds.md). Where a bug's own file calls it mended, its row is what the fix left.
+Y205 is what is left of [Y101](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left). [Y502](../consensus/bugs/y502-a-disk-that-left-a-copy-before-its-census.md) is more of it. Y194 is in [two late locks](two-late-locks-across-regions.md), K78 in [the shelf's entry](../speed/the-shelf-at-the-peak.md), and K81 in [the mark's](../speed/the-mark-in-the-second-wave.md). K15, K23, K30, K47, K74 and K103 [share a file](../rules/choices-past-the-bounds.md). Where a bug's own file calls it mended, its row is what the fix left.
 
-Where a row had no way round, it has the one that the manual or the bug's own entry gives, or says that none is known. The test in M22's row shows only its second cause, that in Y205's row only the resumed copy, that in E22's only the low disk, and that in K80's only the stolen time. Y374's shows only the stop by reference, Z84's only the wait for every node, and that of V12's waits only the client that resends its oldest first. The storm's row has Z80's test, which shows their common cause. The tests of Z81 and Y387 assume the probable cause.
+Where a row had no way round, it has the one that the manual or the bug's own entry gives, or says that none is known. The test in M22's row shows only its second cause, that in Y205's row only the resumed copy, that in E22's only the low disk, and that in K80's only the stolen time. Y374's shows only the stop by reference, Z84's only the wait for every node, Y490's only the size of a census, and that of V12's waits only the client that resends its oldest first. The storm's row has Z80's test, which shows their common cause. The tests of Z81 and Y387 assume the probable cause.
 
 | Id | What you see | Under | Has a test that is expected to fail |
 |---|---|---|---|
 | Y390 | Approvals read `interrupted` after a power cut with disks of a copy that had removed nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | Y205 | A committee is at a copy's epoch, and its approvals read `interrupted`, after a power cut with one disk of that copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
+| Y502 | The status says healthy, but a committee is at a copy's epoch and its approvals read `interrupted`, after a power cut with one disk of a copy that ran on. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |
 | Y267 | A copy's disk wins a shard after someone has asked for the fleet's status. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | Z35 | A revocation is undone after snapshots were put back on most nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | K2 (V31) | Recent decisions read `interrupted` after the disks of a fleet were mixed with those of a copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
@@ -33,6 +34,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | Y250 | `verify --at` does not say that an epoch may have been dated early. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | Z6 | A payment reads `paid` or `failed` by a block that the chain has undone. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | K108 | A node is both written off and revived, and its new machine stops. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
+| Y511 | A new inbox stream gives the live epoch of a committee that its keys left some epochs earlier, and not the epoch that removed them. | [An answer is wrong, or an alarm is missed](../../docs/known-issues.md#an-answer-is-wrong-or-an-alarm-is-missed) | Yes |
 | E42 | The fleet does not serve again after nodes were lost during a growth. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Y461 | After a fork, a node whose timeline you kept stops with `this disk holds another timeline`. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Y449 | After a power cut with one disk of a copy, the fleet waits for good and never says `FORKED`. The status says that running nodes do not answer, or fails with `has an old roster`. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
@@ -96,21 +98,23 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | Y500 | A Python or TypeScript inbox raises `busy` at a thaw. | [An executor, a signer or a stream is slow](../../docs/known-issues.md#an-executor-a-signer-or-a-stream-is-slow) | Yes |
 | Z14 | A signed transfer is not mined, and the vault's later ones wait behind it. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | Yes |
 | Z14 | A transfer on a rollup costs more than its `max_fee`. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | Yes |
-| None | While both stores of the shelf are down, each new payment of a vault takes about 30 s in place of 2. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | No |
+| Y503 | While both stores of the shelf are down, each new payment of a vault takes about 30 s in place of 2. | [A vault's payment waits, or costs more](../../docs/known-issues.md#a-vaults-payment-waits-or-costs-more) | No |
 | Z82 | After a zone's loss, a request of over 16 KiB waits for 1 to 4 s in the Rust client. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Y312 | A call from Python or TypeScript takes 3 s or more to leave a node that has fallen silent. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Z82 | In a fleet of thousands of nodes, some requests wait for seconds when a zone is lost or returns. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Y198 | An open waits until its time to be submitted is over, and is then refused as `too_late`. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
-| Z84 | After a power cut, a fleet of thousands of nodes is slow to be ready, above all under load. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
+| Z84 | After a power cut, a fleet of thousands of nodes is slow to be ready, above all under load. It can then refuse opens while it catches up. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
+| Y490 | A start of 3,000 nodes that takes over about 15 s sends gigabytes between them. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Y194 | Across regions, a time lock takes about twice as long while its shard's leader keeps crashing. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | J27 | Opens that have references wait. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
+| Y463 | Old certificates stay `busy` on one node, although the shelf's stores are sound. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | K78 | Near the peak, the slowest requests take about 6 ms longer, or twice as long on a noisy host. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | K81 | At the peak, a calm rotation takes about 27 ms on five nodes, where it took 19 in 0.9.0. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | M94 | A shard's rotations take about four seconds. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Z81 | On noisy machines, a calm fleet still has needless elections. A shard with little traffic can have several a minute. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | Yes |
 | Y234 | A leader that gets a tenth of its CPU keeps a lightly loaded shard for five seconds or more. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | V18 | A request waits for 2.5 s, where the goal is 2 s. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
-| None | Requests wait for seconds, and shards have repeated elections, at only 250 decisions a second. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
+| Y504 | Requests wait for seconds, and shards have repeated elections, at only 250 decisions a second. | [Requests wait after a slow disk or a broken link](../../docs/known-issues.md#requests-wait-after-a-slow-disk-or-a-broken-link) | No |
 | Z31 | A shard's log grows on every node, and the status says that a store lacks a pack. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | Y324 | The status keeps saying that no store has a good copy of a pack. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |
 | K75 | A shard shelves nothing more, and its disks grow. | [A node keeps what it no longer needs](../../docs/known-issues.md#a-node-keeps-what-it-no-longer-needs) | Yes |

@@ -1,6 +1,6 @@
 # The testers of the release
 
-> Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs. A last record of clients' requests broke no promise.
+> Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs. A last record of clients' requests broke no promise, but the tester after it found one more narrow loss, which is open.
 
 All testers were models that had not written the code. They ran unchanged programs as separate processes, on a shared and busy machine. Their scripts are not kept, so each bug's file has its recipe. The first four ran at `9a8eecaf`, so **their records say nothing of the fixes that came after it.** Nor do [the independent check's](the-audit-on-level-9.md) first two runs. The leads that they had no time for are among the [open finds](open-finds.md#leads-of-the-releases-testers).
 
@@ -87,6 +87,8 @@ What that does not show:
 - An earlier recording rig found no breach in its ten plans, four of them adapted. But its judge missed 1 of its 63 planted lies, that a revoked key's approval counts at once. The oldest rig no longer runs.
 - Fuzzers and measuring tools with no wrapper did not run.
 
+All 184 ran again at `49921001`, with the same verdicts but one. Z53's now stops at the refused founding, which is its fix. So only E42's still fails as a known issue.
+
 ## The last fixes
 
 Two more testers then took the fixes of the nodes and of the payers, at `afbbfca5`.
@@ -171,4 +173,14 @@ This tester loosened no rule, and made three stricter. Two judges had counted th
 
 The tester found [Y501](../clients/bugs/y501-a-series-showed-a-lost-decisions-first-outcome.md) in 2 runs of 2, and showed that [the changed test of an abuser](bugs/y375-two-tests-failed-once-under-load.md) passed with every notice dropped. Both are mended. That test still passes if a stream stops for good after some notices.
 
-What landed after `49921001` is listed in [what is left](what-is-left-of-level-9.md#fixes-that-no-second-tester-has-tried).
+## After the release candidate
+
+One more tester took the two fixes that followed, on a build of `2f395c91`.
+
+| Fix or find | What it showed | Runs | Now |
+|---|---|---|---|
+| [Y462](../consensus/bugs/y462-a-removed-node-waits-for-the-dead.md) | The build before refused every write-off, and this one took the first | 3 of 3 each | Held |
+| [Y501](../clients/bugs/y501-a-series-showed-a-lost-decisions-first-outcome.md) | Its first case was right | All four orders of the files | Held |
+| [Y502](../consensus/bugs/y502-a-disk-that-left-a-copy-before-its-census.md), left by Y205's | After a power cut, a disk whose node a copy had stopped or removed before its census undid an approval | 5 of 5, and 2 of 2 on the build before | Open |
+
+What landed after `2f395c91` is listed in [what is left](what-is-left-of-level-9.md#fixes-that-no-second-tester-has-tried).

@@ -10,10 +10,10 @@ The [known issues](../../docs/known-issues.md) have the symptoms, a [table](know
 
 | Kind | In order |
 |---|---|
-| Losses and wrong answers, with a fix left to try | What is left of K33, Y205, Y111, Z6, Z35 and Y250 |
+| Losses and wrong answers, with a fix left to try | Y502, what is left of K33, Y205, Y111, Z6, Z35 and Y250, and Y511 |
 | The same, past the bounds or with an argument that no cure exists | K2, Z4, Z38, Z50, K108, K4, K22 to K26, K30, and what is left of Y390, Y267, K12 and Z53's old payer |
-| Stalls that this level's fixes brought | Y461, after which an operator can give up a shard's last ledger, Y448, Y449, Y500, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y374, Y376, Y387, Y241, Y161, Y162, Y218 and Y240. A vault also pays slowly beside a shelved open transfer while the stores are down |
-| Other stalls | Y446, Y400 before `finish-upgrade`, Y330, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
+| Stalls that this level's fixes brought | Y461, after which an operator can give up a shard's last ledger, Y448, Y449, Y500, Y503, Y490, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y374, Y376, Y387, Y241, Y161, Y162, Y218 and Y240 |
+| Other stalls | Y446, Y400 before `finish-upgrade`, Y330, Y463, Y504, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
 | A thief or a tenant delays the others | Z7, M119, M60, M103, M107, M110, H14, V10, W3, P45, J23, T12, E39 |
 | Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's return (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
 | Needless refusals and holds, and missing words | M22, Y371, Y480, Y385, M108, K47, K15, K103, K74, Z14, Z61, Z19 |
@@ -26,6 +26,10 @@ These have a next step that is already known:
 | [Y324](../storage/bugs/y324-a-lost-pack-that-the-retention-has-cut.md) | Let the shard list a new pack of the remaining entries, which would also mend Z31 |
 | [K33](../clients/bugs/k33-a-reported-leaver-was-paid.md) | The attestation now signs the reported keys. Let the other payers use that in place of their unsigned read |
 | [Y205](../consensus/bugs/y205-a-copy-only-extends-the-original.md#a-copy-that-stops-before-its-census) | A census every second was built and reverted for its cost. A rest that grows with the fleet would shorten the window of small fleets. Some window must stay |
+| [Y502](../consensus/bugs/y502-a-disk-that-left-a-copy-before-its-census.md) | Write its test. Then send the census to every roster that is in use, which covers only a removed node that still witnesses a shard |
+| [Y511](../serving/bugs/y511-a-joining-stream-gets-a-later-epoch.md) | Have the shard find the epoch that removed the key |
+| [Y490](../consensus/bugs/y490-a-comparison-carries-the-census.md) | Name a census's holders by a bitmap |
+| [Y463](../storage/bugs/y463-readers-of-the-shelf-evict-each-other.md) | Hand a fetched entry to the request that waited for it |
 | [Z6](../payments/bugs/z6-wrong-answers-about-a-payment.md#the-walk-to-a-payment-of-any-age) | The walk to a payment of any age was built and reverted. Try a second provider, the chain's contract of recent hashes, or a relay that stores the blocks that it has proved |
 | [Y250](../clients/bugs/y250-verify-at-trusted-unsigned-gaps.md) | A second receipt over the table of dates, at the price of doubting every older export |
 | [Y446](../consensus/bugs/y446-a-rebuild-that-one-node-took-stops-it.md) | Let a rebuild take a turn, as a write-off does |
@@ -43,8 +47,8 @@ These have a next step that is already known:
 
 ### With no test that is expected to fail
 
-The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y400, Y321, Z2, Y241, Z83, Y183, Z82, K78, K81, Y234, V18 and Z76. Lossy links and the slow payments beside a shelved transfer have neither an id nor a test. Y371 has no test either, and that table names the tests that show only part of their row.
-Z53's row is the only wrong payment among them, and only released programs act in it.
+The [table of ids](known-issues-by-id.md) has rows with no test for Y502, Z53, Y400, Y321, Z2, Y241, Z83, Y183, Y503, Z82, K78, K81, Y234, V18, Y504 and Z76. Y371 has no test either, and that table names the tests that show only part of their row.
+**Y502 loses decisions.** Z53's row is the only wrong payment among them, and only released programs act in it.
 
 ### Only weighed on paper
 
@@ -55,9 +59,9 @@ No fix was built for these, so none counts as a real attempt that failed.
 | K11, K14, K18, K36, K42, K98 | [Payments that were called wrong by design](../clients/wrong-payments-by-design.md) |
 | K15, K30, K47, K74, K103 | [Where waiting is safe in both executions](../rules/choices-past-the-bounds.md) |
 | K5, K41, K73 | [Where a wait was weighed](../storage/bugs/k41-waits-that-were-weighed.md) |
-| Z50, E39, T12, M108, Y194, Y324, Y371, Y446, Y448, Y449, Y461, Y480, Y500, and the rest of Y250 | Each bug's own file |
+| Z50, E39, T12, M108, Y194, Y324, Y371, Y446, Y448, Y449, Y461, Y463, Y480, Y490, Y500, Y502, Y504, Y511, and the rest of Y250 | Each bug's own file |
 
-K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K104 were not taken up, and neither was [K112](open-finds.md#seen-but-with-no-test). [K23's cure](../rules/choices-past-the-bounds.md) was built and reverted, since it stopped every founding of an upgrading fleet of 0.9.0.
+K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102, K104 and Y503 were not taken up, and neither was [K112](open-finds.md#seen-but-with-no-test). [K23's cure](../rules/choices-past-the-bounds.md) was built and reverted, since it stopped every founding of an upgrading fleet of 0.9.0.
 
 ## Promises that became narrower
 
@@ -69,11 +73,11 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 | A member's power | Any one member can hold a leaver's unpaid approvals until a pardon ([K33](../clients/bugs/k33-a-reported-leaver-was-paid.md)). A vault's transfers then lapse at their deadline |
 | A time lock's end | It waits for as long as every majority of its shard includes a node that stutters ([Y448](../rules/bugs/y448-a-lock-waits-for-a-node-that-stutters.md)). In 0.10.0 a leader that stuttered did not stop it |
 | Foundings during an upgrade from 0.9.0 | A shard that has lost data or been restored takes none until `finish-upgrade` ([Z53](../clients/bugs/z53-a-hidden-approval-and-an-old-payer.md)) |
-| A minority of a copy's disks never wins | The promise now also needs most of the nodes that the copy kept, if it has removed some ([Y390](../consensus/bugs/y390-a-copy-that-changed-its-roster.md#what-is-left)), and the status may not say `FORKED` (Y449) |
+| A minority of a copy's disks never wins | The promise now also needs most of the nodes that the copy kept, if it has removed some ([Y390](../consensus/bugs/y390-a-copy-that-changed-its-roster.md#what-is-left)), and the status may not say `FORKED` (Y449). Each of those disks must also have run in the copy at its census ([Y502](../consensus/bugs/y502-a-disk-that-left-a-copy-before-its-census.md)) |
 
 ## Fixes that no second tester has tried
 
-- What landed after `49921001`: Y462, which changes the nodes and was not shown on real processes, Y501, and an export's exit code beside a lost payload. [The last tester](the-testers-of-the-release.md#the-last-mends) only read Y420, and resumed no fleet for Y111's shorter window. Y370 has not run in TypeScript.
+- An export's exit code beside a lost payload, and its error's words for an open decision. Only those words landed after `2f395c91`. [One tester](the-testers-of-the-release.md#the-last-mends) only read Y420, and resumed no fleet for Y111's shorter window. Y370 has not run in TypeScript.
 - The mends of what the earlier second testers found: Y380 to Y383, Y386, and the age of a payer's answer about reports. At most their authors have rerun the testers' cases. Y380's test covers only its rule. One tester had only twenty minutes for Y286, Y287, Y323, Y360 to Y363 and Y385, and found Y390 to Y393.
 - K17, K43's new wait, K100, K111, K117, Y257's vouchers, and the last mends of Y111 and Y112, which need a resume with memory.
 - Y260, Y261, Y231, Y290, K92, Y234, Y299, Y322, Y206, Y331, and Z60's balancer. No tester's report names Y105, V32, M126, E22, J27, Y173, Y174, K89, K99, Y305, Y306 or the reviews' new warnings as run either.
@@ -110,38 +114,39 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102 and K
 | The veto's test of M119 | It allows a place of up to 16, where it allowed 9 |
 | The bench's checker | It excuses a quota's refusal even in a run with no quota |
 | The bench's test of an abuser | It lets a notice be late. It demands that none is skipped, and that notices arrive and lead to approvals. It passes if a stream stops for good after some ([Y375](bugs/y375-two-tests-failed-once-under-load.md)) |
-| Both checkers of references | They allow a retry with the same payload to get a withdrawn decision (K12), and do not demand it. The independent check allows that even after a rotation, which is weaker than before |
+| Both checkers of references | They allow a retry with the same payload to get a withdrawn decision (K12), and do not demand it. The independent check allows it only if no newer epoch had been read |
 | The simulator's founders | Once a founding is refused at level 7, its operator finishes the upgrade (Z53) |
-| Two of the simulator's judges | One allows a report's `name_taken` after any loss of the whole fleet, though now only for a founding that was sent. One passes over a removed node that [lacked history beforehand](open-seeds.md#the-sweeps-before-the-release) |
+| Three of the simulator's judges | One allows a report's `name_taken` after any loss of the whole fleet, though now only for a founding that was sent. One passes over a removed node that [lacked history beforehand](open-seeds.md#the-sweeps-before-the-release). One takes `on_hold` for an open decision's certificate wherever it took `interrupted`. A second model found all three sound |
+| The independent check's rule for the executor's holds | It allows a hold for a reported key that has left, and does not demand it ([Y510](bugs/y510-the-audit-knew-no-hold-for-a-reported-leaver.md)). A second model found that sound |
 | The test of Y387's rate | It looks only at the queue, and not at whether a restored node tells its front |
 
 ## Checks that have not run
 
-- `audit/run` on the last fixes. [It passed twice](the-audit-on-level-9.md) at `9a8eecaf`, and has no faults for level 9's own mechanisms.
-- All the planted bugs on the last fixes. [At `9a8eecaf`](bugs-planted-in-the-source.md#the-run-for-0110), seven of 378 were hidden by later defences, and only those seven ran again with their new tests.
-- A large sweep of seeds on the last fixes. The [large sweeps](open-seeds.md#the-sweeps-of-0110) ran long before them, and [the later ones](open-seeds.md#the-sweeps-before-the-release) are small. Y299's seed passes, but its schedule has shifted, so that does not confirm its fix.
+- A passing `audit/run` on the last fixes. [It passed twice](the-audit-on-level-9.md) at `9a8eecaf`, and **failed** at `49921001`, by a bug of the check and by Y511. It has no faults for level 9's own mechanisms.
+- All the planted bugs on the very last commit. [At `3f9d82ae`](bugs-planted-in-the-source.md#the-run-before-the-release), 383 of 384 tests caught theirs, and the other was mended. Y462's and Y501's fixes came later.
+- A sweep of 100,000 seeds. Far fewer ran. The [large sweeps](open-seeds.md#the-sweeps-of-0110) ran long before the last fixes, and [the later ones](open-seeds.md#the-sweeps-before-the-release) still found Y460 to Y463. Y299's seed passes, but its schedule has shifted, so that does not confirm its fix.
 - `duplicates` has run once, and found 25 pairs, mostly of tests. Nobody has merged them.
-- Any run at scale since `72d05515`. So the costs of the census, of the soundings and of a starved leader's handover on a large fleet are only calculated.
+- Most runs at scale since `72d05515`. Only [the peak, ending locks and power cuts](../fleet/three-thousand-before-the-release.md) have run, at `afbbfca5` and on quiet hosts. Storms, overloads, a zone's loss and a starved leader's handover on noisy hosts have not. Both starts after a power cut were slower than the control's, and only they refused opens. The last fixes are not ruled out as the cause.
 - A record of clients' requests on the very last commit. [The last one](the-testers-of-the-release.md#the-last-check) is of `49921001`, and [its judges excuse more than the promises do](the-testers-of-the-release.md#what-the-judges-let-pass) in some runs with a loss. None of its runs resumes a fleet, loses the gate's record, pays tokens or changes credentials.
 - Nobody has read the change of `so_does_one_whose_repair_waits_for_a_replica_that_is_away` [but its author](three-scripts-and-their-seeds.md), as far as the testers' reports say.
 - V32, V33, K17, M126, Y105, Y197, Y206, Y214, Y280 to Y282, Y299, Y322, Y323 and Y331 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
 - The spare room on XFS. With a spare file of 0.10.0 it has run only on tmpfs.
 - The floods that found M60, since its checks have a rate.
 - No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate), though testers did.
-- Five nodes beside 0.10.0 on a quiet machine, for their CPU. [The one comparison](../speed/what-a-wake-costs.md#five-nodes) could not show a difference under 15%. The peak has not been measured since the last fixes.
+- Five nodes beside 0.10.0 on a quiet machine, for their CPU. [The one comparison](../speed/what-a-wake-costs.md#five-nodes) could not show a difference under 15%. Their peak has not been measured since the last fixes.
 - The gate's rate in a release build, now that its token signs three times for each transfer.
-- 3,000 nodes on one machine or on quiet ones. The comparison of ledgers (Y101) has not run by itself at that size, the census not at all, and dense soundings on at most 90 nodes.
+- 3,000 nodes on one machine. No fix has run by itself at that size.
 - A far client in a real overload, since it has lost the slow window (Y240).
 - No cost is measured across regions, and no long time lock there. The window is expected to pass only 150 rotations a second there.
 - The detours on [small machines](../speed/crowding.md), since a node reports crowding later.
 
 ## Tests that can fail now and then
 
-One assertion of `missed` in the bench's tests [rests on time](bugs/y375-two-tests-failed-once-under-load.md). It allows 8 s, and has never failed. A test of certificates has failed once, and its message was lost. The independent check's [wait for the executor](the-audit-on-level-9.md#the-four-failed-runs-of-0100) is a race.
+One assertion of `missed` in the bench's tests [rests on time](bugs/y375-two-tests-failed-once-under-load.md). It allows 8 s, and has never failed. A test of certificates has failed once, and its message was lost. The independent check's [wait for the executor](the-audit-on-level-9.md#the-four-failed-runs-of-0100) is a race. Its rule for inbox streams can fail by Y511 in any run.
 
 ## First cases that no longer run as written
 
-Of 184 first cases, [55 need adapting](the-testers-of-the-release.md#the-first-cases), and then pass at `9a8eecaf`. No adapted copy has been seen to fail on the old code.
+Of 184 first cases, [55 need adapting](the-testers-of-the-release.md#the-first-cases), and then pass at `9a8eecaf` and `49921001`. No adapted copy has been seen to fail on the old code.
 
 Every case that sets up a gate must leave `keys` out of `gate.toml`, run `quorate-gate key` after `init`, and sign with `-k 'command:quorate-gate member'`. A mock relay's attestation must cover the decision, and its offer needs `next_nonce`. A mock of Ethereum must take a block's hash.
 The case of Z53's feed must expect the reader to fail, and that of Y123 must refill the node as its log advises.
