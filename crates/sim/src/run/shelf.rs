@@ -8,7 +8,7 @@
 
 use super::{PATIENCE_MS, Run};
 use crate::faults::{inspect, smash};
-use crate::{Stores, pick};
+use crate::{Stores, World, pick};
 use bytes::Bytes;
 use quorate_core::LOG_DIR;
 use quorate_protocol::ShardId;
@@ -53,9 +53,9 @@ impl Run {
     /// While the stores are down, every node's oldest checkpoints are damaged, and so is an entry that has a pack.
     pub(super) fn prove_last_copies(&mut self) {
         self.await_health();
-        // A removed node need not finish a copy that it began before its shard left it.
-        let mut unfinished = self.load.client.removed.clone();
-        unfinished.retain(|id| self.world.metrics(*id).is_some_and(|it| it.entries_to_copy > 0));
+        // A replica that its shard has left need not finish its copy, and lingers for a while.
+        let to_copy = |world: &World, id| world.metrics(id).map_or(0, |it| it.entries_to_copy);
+        let before = Vec::from_iter(self.world.ids().map(|id| (id, to_copy(&self.world, id))));
         let (world, summary) = (&mut self.world, &mut self.load.client.summary);
         world.stores.both.iter().for_each(|it| it.is_down.store(true, Relaxed));
         let led = world.ids().filter_map(|id| world.core(id)).flat_map(|it| it.shelves_led());
@@ -78,10 +78,8 @@ impl Run {
         let until = world.now() + Scrub::default().every_ms + 20_000;
         while world.now() < until {
             world.sleep(200);
-            let judged = world.ids().filter(|id| !unfinished.contains(id));
-            let mut metrics = judged.filter_map(|id| world.metrics(id));
             assert!(
-                metrics.all(|it| it.entries_to_copy == 0),
+                before.iter().all(|&(id, entries)| to_copy(world, id) <= entries),
                 "damage has cost a node its history"
             );
         }
