@@ -660,11 +660,20 @@ fn a_census_keeps_what_it_knew_of_the_nodes_that_it_misses() {
 
 /// The operator gives the copy up as soon as the fleet has had time to show the fork.
 fn after_a_power_cut(has_memory: bool, foreign: &[NodeId]) -> Result<Outcome, Refusal> {
+    after_a_drill(has_memory, foreign, |it| it.world.sleep(if has_memory { 0 } else { 70_000 }))
+}
+
+/// The copy does `then` once it has rotated.
+fn after_a_drill(
+    has_memory: bool,
+    foreign: &[NodeId],
+    then: impl FnOnce(&mut Script),
+) -> Result<Outcome, Refusal> {
     let mut script = Script::new(Scenario::calm(7, 5, 1));
     script.world.sleep(10_000);
     let disks = script.drill(foreign, has_memory, |it| {
         it.rotate_apart(0, 2);
-        it.world.sleep(if has_memory { 0 } else { 70_000 });
+        then(it);
     });
     let payment = script.approved(0);
     script.cut_power(&script.others(&[]));
@@ -689,4 +698,18 @@ fn nor_does_a_copy_win_that_has_most_of_the_disks() {
 fn nor_does_one_that_was_resumed_with_its_memory_and_stopped_before_its_census() {
     let outcome = after_a_power_cut(true, &[6]);
     assert_eq!(outcome, Ok(Outcome::Approved), "open bug Y205: the copy has won");
+}
+
+#[test]
+#[should_panic(expected = "open bug Y502: ")]
+fn nor_does_the_disk_of_a_node_that_the_copy_stopped_before_its_census() {
+    let stopped_after = |ms| {
+        after_a_drill(false, &[6], |it| {
+            it.world.sleep(ms);
+            it.cut_power(&[6]);
+            it.world.sleep(70_000);
+        })
+    };
+    assert_eq!(stopped_after(20_000), Ok(Outcome::Approved));
+    assert_eq!(stopped_after(0), Ok(Outcome::Approved), "open bug Y502: the copy has won");
 }
