@@ -1068,7 +1068,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Testing level 9, and then its mends](testing/testing-level-9-and-its-mends.md): Three testers took the whole system, and six more then took the fixes. Each second tester found a way round a fix, or a bug that a fix had brought.
 - [Tests and documents that gave way](testing/tests-that-gave-way.md): Which weakened tests and promises of 0.8.0 are restored, and what a second reader said of the tests that changed since.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
-- [The independent check on level 9](testing/the-audit-on-level-9.md): Two full runs of `audit/run` passed, with 3.9 million calls under 274 faults. They found three bugs in the check, one of which explains most of its failures on 0.10.0. **A third run, on the release candidate, failed.** It broke one rule by a bug of the check, and one by an old and harmless bug of inbox streams, which is open.
+- [The independent check on level 9](testing/the-audit-on-level-9.md): Two full runs of `audit/run` passed, with 3.9 million calls under 274 faults. They found three bugs in the check, one of which explains most of its failures on 0.10.0. **A third run, on the release candidate, failed.** It broke one rule by a bug of the check, and one by an old and harmless bug of inbox streams, which is open. A fourth passed, with that bug still there.
 - [The floor, stamps and signed reads on real processes](testing/the-floor-stamps-and-signed-reads-on-real-processes.md): A model that wrote none of these tried to break them from the manual, with the command line, release 0.9.0 and a relay of its own. It found no loss and no wrong payment, and two smaller faults.
 - [A second reading of the last changes in 0.8.0](testing/the-last-changes-of-080.md): Five late changes were read against the code that they replaced. We found no wrong answer, one needless refusal and one stricter read.
 - [The last check of release 0.8.0, by a model that wrote none of its features](testing/the-last-check-of-080.md): The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.

@@ -8,13 +8,13 @@
 
 Y205 is what is left of [Y101](../consensus/bugs/y101-a-copy-wins-a-quiet-shard.md#what-is-left). [Y502](../consensus/bugs/y502-a-disk-that-left-a-copy-before-its-census.md) is more of it. Y194 is in [two late locks](two-late-locks-across-regions.md), K78 in [the shelf's entry](../speed/the-shelf-at-the-peak.md), and K81 in [the mark's](../speed/the-mark-in-the-second-wave.md). K15, K23, K30, K47, K74 and K103 [share a file](../rules/choices-past-the-bounds.md). Where a bug's own file calls it mended, its row is what the fix left.
 
-Where a row had no way round, it has the one that the manual or the bug's own entry gives, or says that none is known. The test in M22's row shows only its second cause, that in Y205's row only the resumed copy, that in E22's only the low disk, and that in K80's only the stolen time. Y374's shows only the stop by reference, Z84's only the wait for every node, Y490's only the size of a census, and that of V12's waits only the client that resends its oldest first. The storm's row has Z80's test, which shows their common cause. The tests of Z81 and Y387 assume the probable cause.
+Where a row had no way round, it has the one that the manual or the bug's own entry gives, or says that none is known. The test in M22's row shows only its second cause, that in Y205's row only the resumed copy, that in Y502's only the stopped node, that in E22's only the low disk, and that in K80's only the stolen time. Y374's shows only the stop by reference, Z84's only the wait for every node, Y490's only the size of a census, and that of V12's waits only the client that resends its oldest first. The storm's row has Z80's test, which shows their common cause. The tests of Z81 and Y387 assume the probable cause.
 
 | Id | What you see | Under | Has a test that is expected to fail |
 |---|---|---|---|
 | Y390 | Approvals read `interrupted` after a power cut with disks of a copy that had removed nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | Y205 | A committee is at a copy's epoch, and its approvals read `interrupted`, after a power cut with one disk of that copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
-| Y502 | The status says healthy, but a committee is at a copy's epoch and its approvals read `interrupted`, after a power cut with one disk of a copy that ran on. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | No |
+| Y502 | The status says healthy, but a committee is at a copy's epoch and its approvals read `interrupted`, after a power cut with one disk of a copy that ran on. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | Y267 | A copy's disk wins a shard after someone has asked for the fleet's status. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | Z35 | A revocation is undone after snapshots were put back on most nodes. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |
 | K2 (V31) | Recent decisions read `interrupted` after the disks of a fleet were mixed with those of a copy. | [Decisions are lost](../../docs/known-issues.md#decisions-are-lost) | Yes |

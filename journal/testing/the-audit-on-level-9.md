@@ -1,6 +1,6 @@
 # The independent check on level 9
 
-> Two full runs of `audit/run` passed, with 3.9 million calls under 274 faults. They found three bugs in the check, one of which explains most of its failures on 0.10.0. **A third run, on the release candidate, failed.** It broke one rule by a bug of the check, and one by an old and harmless bug of inbox streams, which is open.
+> Two full runs of `audit/run` passed, with 3.9 million calls under 274 faults. They found three bugs in the check, one of which explains most of its failures on 0.10.0. **A third run, on the release candidate, failed.** It broke one rule by a bug of the check, and one by an old and harmless bug of inbox streams, which is open. A fourth passed, with that bug still there.
 
 ## The problem
 
@@ -8,7 +8,7 @@ No full run of the [independent check](../../audit/README.md) had passed on 0.10
 
 ## The runs
 
-[The release candidate's run](#the-release-candidate) came later. These used a release build of `9a8eecaf`, so **fixes that landed later were not checked here.** Each had a network namespace of its own and its data in memory. They shared eight cores that nothing else used, on a machine whose other 24 were busy. No node's log has a panic.
+[The release candidate's run](#the-release-candidate) and [the last](#the-last-run) came later. These used a release build of `9a8eecaf`, so **fixes that landed later were not checked here.** Each had a network namespace of its own and its data in memory. They shared eight cores that nothing else used, on a machine whose other 24 were busy. No node's log has a panic.
 
 | Run | Seed | Calls | Faults | Seconds | Result |
 |---|---:|---:|---:|---:|---|
@@ -77,6 +77,12 @@ One full run on `49921001`, with seed 259167, made 1,855,193 calls under 137 fau
 | An inbox stream shows only what concerns its keys | 1 of 85,293, in `crashes` | A stream that joined on a paused node got the live epoch, in place of the one that had removed its keys. So does a stream of 0.10.0 | [Y511](../serving/bugs/y511-a-joining-stream-gets-a-later-epoch.md), open |
 
 We judged the same records again after the fix of Y510, and only the breach of Y511 was left. Its rule is unchanged, so a later run can fail by it too.
+
+## The last run
+
+One full run on `2f395c91`, with seed 265176, made 1,888,901 calls under 137 faults. It **passed**, and all 117 rules held.
+
+That does not undo the failure above. The build has the fixes of Y462 and Y501, which touch neither cause, and the judge was still that of `49921001`. So this run met neither Y510 nor Y511.
 
 ## The four failed runs of 0.10.0
 

@@ -26,7 +26,7 @@ These have a next step that is already known:
 | [Y324](../storage/bugs/y324-a-lost-pack-that-the-retention-has-cut.md) | Let the shard list a new pack of the remaining entries, which would also mend Z31 |
 | [K33](../clients/bugs/k33-a-reported-leaver-was-paid.md) | The attestation now signs the reported keys. Let the other payers use that in place of their unsigned read |
 | [Y205](../consensus/bugs/y205-a-copy-only-extends-the-original.md#a-copy-that-stops-before-its-census) | A census every second was built and reverted for its cost. A rest that grows with the fleet would shorten the window of small fleets. Some window must stay |
-| [Y502](../consensus/bugs/y502-a-disk-that-left-a-copy-before-its-census.md) | Write its test. Then send the census to every roster that is in use, which covers only a removed node that still witnesses a shard |
+| [Y502](../consensus/bugs/y502-a-disk-that-left-a-copy-before-its-census.md) | Send the census to every roster that is in use, which covers only a removed node that still witnesses a shard |
 | [Y511](../serving/bugs/y511-a-joining-stream-gets-a-later-epoch.md) | Have the shard find the epoch that removed the key |
 | [Y490](../consensus/bugs/y490-a-comparison-carries-the-census.md) | Name a census's holders by a bitmap |
 | [Y463](../storage/bugs/y463-readers-of-the-shelf-evict-each-other.md) | Hand a fetched entry to the request that waited for it |
@@ -47,8 +47,8 @@ These have a next step that is already known:
 
 ### With no test that is expected to fail
 
-The [table of ids](known-issues-by-id.md) has rows with no test for Y502, Z53, Y400, Y321, Z2, Y241, Z83, Y183, Y503, Z82, K78, K81, Y234, V18, Y504 and Z76. Y371 has no test either, and that table names the tests that show only part of their row.
-**Y502 loses decisions.** Z53's row is the only wrong payment among them, and only released programs act in it.
+The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y400, Y321, Z2, Y241, Z83, Y183, Y503, Z82, K78, K81, Y234, V18, Y504 and Z76. Y371 has no test either, and that table names the tests that show only part of their row.
+Z53's row is the only wrong payment among them, and only released programs act in it.
 
 ### Only weighed on paper
 
@@ -116,16 +116,17 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102, K104
 | The bench's test of an abuser | It lets a notice be late. It demands that none is skipped, and that notices arrive and lead to approvals. It passes if a stream stops for good after some ([Y375](bugs/y375-two-tests-failed-once-under-load.md)) |
 | Both checkers of references | They allow a retry with the same payload to get a withdrawn decision (K12), and do not demand it. The independent check allows it only if no newer epoch had been read |
 | The simulator's founders | Once a founding is refused at level 7, its operator finishes the upgrade (Z53) |
-| Three of the simulator's judges | One allows a report's `name_taken` after any loss of the whole fleet, though now only for a founding that was sent. One passes over a removed node that [lacked history beforehand](open-seeds.md#the-sweeps-before-the-release). One takes `on_hold` for an open decision's certificate wherever it took `interrupted`. A second model found all three sound |
+| Three of the simulator's judges | One allows a report's `name_taken` after any loss of the whole fleet, though now only for a founding that was sent. One blames damage only for [history that a node had before it](open-seeds.md#the-sweeps-before-the-release). One takes `on_hold` for an open decision's certificate wherever it took `interrupted`. A second model found all three sound, but read the second while it still excused only removed nodes |
 | The independent check's rule for the executor's holds | It allows a hold for a reported key that has left, and does not demand it ([Y510](bugs/y510-the-audit-knew-no-hold-for-a-reported-leaver.md)). A second model found that sound |
 | The test of Y387's rate | It looks only at the queue, and not at whether a restored node tells its front |
 
 ## Checks that have not run
 
-- A passing `audit/run` on the last fixes. [It passed twice](the-audit-on-level-9.md) at `9a8eecaf`, and **failed** at `49921001`, by a bug of the check and by Y511. It has no faults for level 9's own mechanisms.
+- `audit/run` with faults for level 9's own mechanisms. [It passed](the-audit-on-level-9.md) twice at `9a8eecaf`, **failed** at `49921001` by a bug of the check and by Y511, and passed at `2f395c91` with another seed. Y511 is not mended, so that run only missed it. No full run has had the check's last two changes, though they judged the failed run's records.
 - All the planted bugs on the very last commit. [At `3f9d82ae`](bugs-planted-in-the-source.md#the-run-before-the-release), 383 of 384 tests caught theirs, and the other was mended. Y462's and Y501's fixes came later.
-- A sweep of 100,000 seeds. Far fewer ran. The [large sweeps](open-seeds.md#the-sweeps-of-0110) ran long before the last fixes, and [the later ones](open-seeds.md#the-sweeps-before-the-release) still found Y460 to Y463. Y299's seed passes, but its schedule has shifted, so that does not confirm its fix.
+- A sweep of 100,000 seeds. Far fewer ran. The [large sweeps](open-seeds.md#the-sweeps-of-0110) ran long before the last fixes, and [the later ones](open-seeds.md#the-sweeps-before-the-release) still found Y460 to Y463. Of their 20,000 seeds, 7,000 ran on the released nodes. Y299's seed passes, but its schedule has shifted, so that does not confirm its fix.
 - `duplicates` has run once, and found 25 pairs, mostly of tests. Nobody has merged them.
+- The Debian package with its profile-guided build, since the machine lacked LLVM 22. At `8ff31430` the demo passed from a fresh clone, from `cargo install --locked --git`, and from an unpacked package that was made of that plain binary.
 - Most runs at scale since `72d05515`. Only [the peak, ending locks and power cuts](../fleet/three-thousand-before-the-release.md) have run, at `afbbfca5` and on quiet hosts. Storms, overloads, a zone's loss and a starved leader's handover on noisy hosts have not. Both starts after a power cut were slower than the control's, and only they refused opens. The last fixes are not ruled out as the cause.
 - A record of clients' requests on the very last commit. [The last one](the-testers-of-the-release.md#the-last-check) is of `49921001`, and [its judges excuse more than the promises do](the-testers-of-the-release.md#what-the-judges-let-pass) in some runs with a loss. None of its runs resumes a fleet, loses the gate's record, pays tokens or changes credentials.
 - Nobody has read the change of `so_does_one_whose_repair_waits_for_a_replica_that_is_away` [but its author](three-scripts-and-their-seeds.md), as far as the testers' reports say.

@@ -25,4 +25,4 @@
 
 **What to do.** Never start a node on a disk from a copy.
 
-**Test.** It has none of its own. Y205's shows only a whole copy that stops before its census.
+**Test.** `nor_does_the_disk_of_a_node_that_the_copy_stopped_before_its_census` in [`denials.rs`](../../../crates/sim/tests/scripts/timelines/copies/denials.rs) is expected to fail. It shows only the stopped node, and first checks that one which stops 20 s later does not win.
