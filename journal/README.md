@@ -1002,7 +1002,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What holds a storm back](speed/what-holds-a-storm-back.md): The leader's window capped a storm's votes just below their rate once commits took 30 ms, whatever the CPU. That is mended, though few real runs show it. Four attempts to cut the loop's work gained too little to show. The loops are still full, so the goal of 250 ms is missed.
 - [What the fixes of 0.9.0 cost together](speed/what-the-fixes-of-090-cost.md): At the peak, a decision costs up to 7% more CPU than in 0.8.0, and a write waits about 4 ms longer.
 - [What the fixes of level 8 cost](speed/what-the-fixes-of-level-8-cost.md): Level 8 has no measurable cost at the peak, with or without signers. It did worse than 0.9.0 in a storm of rival proposals, and under faults two of its three runs approved less than 99% of their decisions. No run broke a promise. Later runs showed that neither difference was a regression.
-- [What the first fixes of level 9 cost](speed/what-the-fixes-of-level-9-cost.md): The gate is as fast as in 0.10.0, within the noise. The main job approves 99.9% under faults. The nodes' CPU is not compared yet.
+- [What the first fixes of level 9 cost](speed/what-the-fixes-of-level-9-cost.md): The gate is as fast as in 0.10.0, within the noise. The main job approves 99.9% under faults. After the later fixes, the peak needs the same CPU as in 0.10.0, within 1.1%.
 - [Where the time goes](speed/where-the-time-goes.md): With 3,000 nodes at the peak, a write takes five times what the hardware needs and the nodes use ten times the CPU. Half of that CPU is witnessing, the machines mostly wait, and the last ones are those whose hosts withheld their cores.
 - [Signers and an executor at the peak](speed/whole-job.md): What the whole job costs beyond the votes, and how one executor came to keep up.
 - [What witnessing costs](speed/witness-cost.md): The price of witnessing a rotation before it is reported.
