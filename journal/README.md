@@ -338,6 +338,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y444: a revived node that first ran 0.9.0 could not be upgraded](fleet/bugs/y444-a-revived-node-of-090-could-not-be-upgraded.md): Mended. It is what the fix of Y321 had left, and no release has it.
 - [Y480: `can-stop` says no for half a minute after a staggered start (open)](fleet/bugs/y480-can-stop-says-no-after-a-staggered-start.md): A node goes on naming a peer as unreached for 30 s after its last probe, although that peer has started since.
 - [Y504: a lossy link without BBR, or a narrow one, causes elections (open)](fleet/bugs/y504-a-lossy-link-without-bbr.md): Heartbeats wait behind entries on a full link. It is what the move to BBR left, and it costs only time.
+- [Y505: the status gives wrong advice for an empty node that a shard was moving to (open)](fleet/bugs/y505-the-status-misses-an-empty-target-of-a-move.md): The shard waits for good, and neither the status nor `fleet recover` names the way out. Nothing was lost, and the faults are past the bounds.
 - [Z33: a restored fleet could start empty and healthy](fleet/bugs/z33-a-restored-directory-was-marked-new.md)
 - [Z34: a restore refused a true chain](fleet/bugs/z34-a-restore-refused-a-true-chain.md)
 - [Z35: an old copy passed for the disk, and undid a revocation](fleet/bugs/z35-an-old-copy-passed-for-the-disk.md)
@@ -1076,7 +1077,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The last cures of level 8, tried on real processes](testing/the-last-cures-on-real-processes.md): A model that wrote none of them tried the cures of C7, E33, M96, B13, B23, D2 and V27, and ran the older scripts that were left. It broke C7 in two ways, which are now mended, and saw one silent run of an executor that it cannot explain. The others held, but B23's last case was not reached.
 - [The scripts that first showed each bug, run on level 8](testing/the-older-cases-on-0100.md): On the release candidate, 76 of the 77 scripts that ran for the bugs of 0.8.0 exit with 0, and the other shows a known issue. So do 16 of 17 for the bugs of 0.9.0, and the other does once it takes the check's mended damage. None showed a loss, a wrong answer or a regression.
 - [The shelf, tried on real processes](testing/the-shelf-on-real-processes.md): A model that wrote none of the shelf killed its nodes, rolled them back and spoiled its stores. No answer was wrong. The scrubber never mended a pack that was cut to no bytes, so a second fault could lose it. `bbb3babc` has the fix.
-- [The testers of the release](testing/the-testers-of-the-release.md): Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs. A last record of clients' requests broke no promise, but the tester after it found one more narrow loss, which is open.
+- [The testers of the release](testing/the-testers-of-the-release.md): Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs. Two last records of clients' requests broke no promise, but the very last tester found one more narrow loss and a stall, which are open.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
 - [K106: three scripts that passed only with their own seed](testing/three-scripts-and-their-seeds.md): Two had shown faults of the nodes, which were mended without the list of finds being told. The third had a premise that held only by luck.
 - [Trying the kept list of peers](testing/trying-the-kept-list.md): A model that did not write it tried the cure of M102 on real processes. It held in four schedules. In a fifth, an operator's mistake left two nodes refusing a third, while the status said `healthy`.

@@ -50,6 +50,7 @@ Where a row had no way round, it has the one that the manual or the bug's own en
 | Y321 | A prepared or reinstalled node that still runs 0.9.0 stays `down` beside upgraded nodes. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | Y446 | After a rebuild, one node stops with `this disk holds another timeline`, although no disk went back. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
 | Z74 | After a power cut just after `fleet add`, no shard serves, and a dead node can be neither written off nor revived. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | Yes |
+| Y505 | After a power cut and a write-off, a shard waits for good for a node that is `running, but not answering`. `fleet recover` advises freeing its disk or mending its links, which does not help. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | Z2 | The gate's SoftHSM token no longer opens. | [The fleet or a shard stops until you act](../../docs/known-issues.md#the-fleet-or-a-shard-stops-until-you-act) | No |
 | Z7 | A stop is refused, while a thief shares your API token. | [It takes longer to stop a thief or a hostile member](../../docs/known-issues.md#it-takes-longer-to-stop-a-thief-or-a-hostile-member) | Yes |
 | V10 | A client can veto, but cannot approve or pay, because it cannot read the committee's chain. | [It takes longer to stop a thief or a hostile member](../../docs/known-issues.md#it-takes-longer-to-stop-a-thief-or-a-hostile-member) | Yes |

@@ -102,6 +102,7 @@ None of these pays what should be held, or names a wrong cause. [The journal](..
 - The simulator does not show V18, since a region's loss takes 1.7 to 2.0 s there. Nor does it show Y234, unless the leader's fellows are noisy too.
 - The independent check's wait for the executor [races the load's new holds](the-audit-on-level-9.md#the-four-failed-runs-of-0100). It does not check the ten reads a second that may pass a quota, and has no faults for level 9's own mechanisms.
 - `Session::attested` pairs the newest verified epoch with the holds of an attestation that may be older. That was seen only to hold more.
+- In [one recorded run](the-testers-of-the-release.md#after-the-release-candidate), a removed node ended by a SIGKILL whose sender was not found.
 - The independent check's rule for inbox streams lacks the manual's exception for a reader that is megabytes behind.
 - [The last runs on 3,000 nodes](../fleet/three-thousand-before-the-release.md#leads) left open why two starts were slow, why opens were refused after them, and why the bench counts more elections than the nodes do.
 

@@ -1,6 +1,6 @@
 # The testers of the release
 
-> Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs. A last record of clients' requests broke no promise, but the tester after it found one more narrow loss, which is open.
+> Three testers took the whole of 0.11.0, one ran all the first cases again, and two then took the last fixes. They found narrow ways to a wrong payment or answer, of which one stays open, and two of the last fixes brought new bugs. Two last records of clients' requests broke no promise, but the very last tester found one more narrow loss and a stall, which are open.
 
 All testers were models that had not written the code. They ran unchanged programs as separate processes, on a shared and busy machine. Their scripts are not kept, so each bug's file has its recipe. The first four ran at `9a8eecaf`, so **their records say nothing of the fixes that came after it.** Nor do [the independent check's](the-audit-on-level-9.md) first two runs. The leads that they had no time for are among the [open finds](open-finds.md#leads-of-the-releases-testers).
 
@@ -175,12 +175,29 @@ The tester found [Y501](../clients/bugs/y501-a-series-showed-a-lost-decisions-fi
 
 ## After the release candidate
 
-One more tester took the two fixes that followed, on a build of `2f395c91`.
+One more tester took the two fixes that followed, on a build of `2f395c91`, and found nothing that they had broken. Its control was `49921001`.
 
 | Fix or find | What it showed | Runs | Now |
 |---|---|---|---|
-| [Y462](../consensus/bugs/y462-a-removed-node-waits-for-the-dead.md) | The build before refused every write-off, and this one took the first | 3 of 3 each | Held |
+| [Y462](../consensus/bugs/y462-a-removed-node-waits-for-the-dead.md) | The control hung, and this build served after the first write-off | 3 of 3, and 9 of 9 | Held |
 | [Y501](../clients/bugs/y501-a-series-showed-a-lost-decisions-first-outcome.md) | Its first case was right | All four orders of the files | Held |
-| [Y502](../consensus/bugs/y502-a-disk-that-left-a-copy-before-its-census.md), left by Y205's | After a power cut, a disk whose node a copy had stopped or removed before its census undid an approval | 5 of 5, and 2 of 2 on the build before | Open |
+| [Y502](../consensus/bugs/y502-a-disk-that-left-a-copy-before-its-census.md), left by Y205's | After a power cut, a disk whose node a copy had stopped or removed before its census undid an approval | 5 of 5, and 2 of 2 on the control | Open |
+| [Y505](../fleet/bugs/y505-the-status-misses-an-empty-target-of-a-move.md) | A shard waited for good for an empty node that it was moving to, and the status gave wrong advice | 20 of 20, and 2 of 2 on the control | Open |
+
+Of 169 random cases around Y462, with 5 to 15 nodes, 167 held. One showed Y505, and in the other the rig had killed most of a shard. Fifteen earlier cases of copies, removals and write-offs passed, and so did eight walks of an operator, with 273 steps and 178 power cuts. One more run with a copy's disk stayed `FORKED` on both builds, since the rig left out `--roster-from`. Y462 was not tried with distant links, with over 15 nodes, or with a copy that is resumed with its memory.
+
+It also recorded 40 runs with fresh seeds, of which five were upgrades under load, and changed no rule of the judges. These 39 were clean, and the judges again caught all 186 planted lies.
+
+| Load | Clean runs | Requests |
+|---|---:|---:|
+| Raw requests, under 737 faults and operations | 25 | 779,012 |
+| Vaults, which paid 1,009 transactions | 7 | 9,712 |
+| Watches, signers and payers, with 25,903 events | 6 | 5,946 |
+| A flood of tenants | 1 | Not given |
+
+**The other run was not clean.** It was a restore, with seed 139726, and its judge crashed on a refused attestation. A copy of the judge without that crash had 2,169 complaints, in which the tester found no broken promise.
+
+- All but one concern five committees whose later epochs the restored fleet refused, since their receipts were by nodes that had joined after the backup. [The manual](../../docs/backup.md#proving-a-later-epoch) says so. The load does not then try another copy of the chain, and the judge does not excuse that.
+- The last is that a removed node ended by a SIGKILL which the rig had not noted, just after a power cut and during `cluster remove`. The kernel had killed nothing for memory, and **the sender was not found.**
 
 What landed after `2f395c91` is listed in [what is left](what-is-left-of-level-9.md#fixes-that-no-second-tester-has-tried).

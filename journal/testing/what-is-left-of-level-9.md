@@ -13,7 +13,7 @@ The [known issues](../../docs/known-issues.md) have the symptoms, a [table](know
 | Losses and wrong answers, with a fix left to try | Y502, what is left of K33, Y205, Y111, Z6, Z35 and Y250, and Y511 |
 | The same, past the bounds or with an argument that no cure exists | K2, Z4, Z38, Z50, K108, K4, K22 to K26, K30, and what is left of Y390, Y267, K12 and Z53's old payer |
 | Stalls that this level's fixes brought | Y461, after which an operator can give up a shard's last ledger, Y448, Y449, Y500, Y503, Y490, a log that grows once both stores have lost a pack (Z31, Y324), Y233, Y234, and what is left of Y374, Y376, Y387, Y241, Y161, Y162, Y218 and Y240 |
-| Other stalls | Y446, Y400 before `finish-upgrade`, Y330, Y463, Y504, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
+| Other stalls | Y446, Y505, Y400 before `finish-upgrade`, Y330, Y463, Y504, Z74 after a small growth, K75, K9, E42, K3, M94, Y194, Z76, Y311, Y312, and what is left of M86, M63, E22, J27, Z60, U3 and M77 |
 | A thief or a tenant delays the others | Z7, M119, M60, M103, M107, M110, H14, V10, W3, P45, J23, T12, E39 |
 | Speed, with [what stands in the way](../speed/where-the-time-goes.md#what-stands-in-the-way) | The storm and the overloads (Z83), the start after a power cut (Z84), one hot committee (K79), a zone's return (Z82), the witnesses' cores (Z80), elections (Z81), calm rotations (K81), and what is left of K80, Y198, Y189 and Y183 |
 | Needless refusals and holds, and missing words | M22, Y371, Y480, Y385, M108, K47, K15, K103, K74, Z14, Z61, Z19 |
@@ -47,7 +47,7 @@ These have a next step that is already known:
 
 ### With no test that is expected to fail
 
-The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y400, Y321, Z2, Y241, Z83, Y183, Y503, Z82, K78, K81, Y234, V18, Y504 and Z76. Y371 has no test either, and that table names the tests that show only part of their row.
+The [table of ids](known-issues-by-id.md) has rows with no test for Z53, Y400, Y321, Y505, Z2, Y241, Z83, Y183, Y503, Z82, K78, K81, Y234, V18, Y504 and Z76. Y371 has no test either, and that table names the tests that show only part of their row.
 Z53's row is the only wrong payment among them, and only released programs act in it.
 
 ### Only weighed on paper
@@ -61,7 +61,7 @@ No fix was built for these, so none counts as a real attempt that failed.
 | K5, K41, K73 | [Where a wait was weighed](../storage/bugs/k41-waits-that-were-weighed.md) |
 | Z50, E39, T12, M108, Y194, Y324, Y371, Y446, Y448, Y449, Y461, Y463, Y480, Y490, Y500, Y502, Y504, Y511, and the rest of Y250 | Each bug's own file |
 
-K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102, K104 and Y503 were not taken up, and neither was [K112](open-finds.md#seen-but-with-no-test). [K23's cure](../rules/choices-past-the-bounds.md) was built and reverted, since it stopped every founding of an upgrading fleet of 0.9.0.
+K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102, K104, Y503 and Y505 were not taken up, and neither was [K112](open-finds.md#seen-but-with-no-test). [K23's cure](../rules/choices-past-the-bounds.md) was built and reverted, since it stopped every founding of an upgrading fleet of 0.9.0.
 
 ## Promises that became narrower
 
@@ -128,13 +128,13 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102, K104
 - `duplicates` has run once, and found 25 pairs, mostly of tests. Nobody has merged them.
 - The Debian package with its profile-guided build, since the machine lacked LLVM 22. At `8ff31430` the demo passed from a fresh clone, from `cargo install --locked --git`, and from an unpacked package that was made of that plain binary.
 - Most runs at scale since `72d05515`. Only [the peak, ending locks and power cuts](../fleet/three-thousand-before-the-release.md) have run, at `afbbfca5` and on quiet hosts. Storms, overloads, a zone's loss and a starved leader's handover on noisy hosts have not. Both starts after a power cut were slower than the control's, and only they refused opens. The last fixes are not ruled out as the cause.
-- A record of clients' requests on the very last commit. [The last one](the-testers-of-the-release.md#the-last-check) is of `49921001`, and [its judges excuse more than the promises do](the-testers-of-the-release.md#what-the-judges-let-pass) in some runs with a loss. None of its runs resumes a fleet, loses the gate's record, pays tokens or changes credentials.
+- A record of clients' requests on the very last commit. [The last one](the-testers-of-the-release.md#after-the-release-candidate) is of `2f395c91`, after which only an export's error changed in the programs. One of its 40 runs was not clean, though no broken promise was found in it, and [its judges excuse more than the promises do](the-testers-of-the-release.md#what-the-judges-let-pass) in some runs with a loss. None of its runs resumes a fleet, loses the gate's record, pays tokens or changes credentials.
 - Nobody has read the change of `so_does_one_whose_repair_waits_for_a_replica_that_is_away` [but its author](three-scripts-and-their-seeds.md), as far as the testers' reports say.
 - V32, V33, K17, M126, Y105, Y197, Y206, Y214, Y280 to Y282, Y299, Y322, Y323 and Y331 were never shown on real processes. Only the project's own balancer shows Z51 over gRPC.
 - The spare room on XFS. With a spare file of 0.10.0 it has run only on tmpfs.
 - The floods that found M60, since its checks have a rate.
 - No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate), though testers did.
-- Five nodes beside 0.10.0 on a quiet machine, for their CPU. [The one comparison](../speed/what-a-wake-costs.md#five-nodes) could not show a difference under 15%. Their peak has not been measured since the last fixes.
+- Five nodes beside 0.10.0 under any load but [the peak](../speed/what-the-fixes-of-level-9-cost.md#the-peak-after-the-later-fixes) on a quiet machine, for their CPU.
 - The gate's rate in a release build, now that its token signs three times for each transfer.
 - 3,000 nodes on one machine. No fix has run by itself at that size.
 - A far client in a real overload, since it has lost the slow window (Y240).

@@ -8,6 +8,6 @@
 
 **Fix.** It goes to every roster that is in use. A removed node then follows the same rules as any other.
 
-**Test.** `a_write_off_reaches_a_removed_node_that_alone_has_the_last_record`, in [`denials.rs`](../../../crates/sim/tests/scripts/timelines/copies/denials.rs). The seed passes with the fix too. A tester then showed it on real processes. The build before refused every write-off in 3 runs of 3, and with the fix the first write-off passed in 3 of 3.
+**Test.** `a_write_off_reaches_a_removed_node_that_alone_has_the_last_record`, in [`denials.rs`](../../../crates/sim/tests/scripts/timelines/copies/denials.rs). The seed passes with the fix too. A tester then showed it on real processes, by stalling the other nodes' writes before the power failed. The build before hung in 3 runs of 3, and with the fix the fleet served after the first write-off in 9 of 9.
 
 **Cost,** calculated. One more broadcast for each older roster that still witnesses a shard, with each status or order while a node is down. Nothing waits for it, so distance adds nothing. There is no such roster except during a change of nodes.

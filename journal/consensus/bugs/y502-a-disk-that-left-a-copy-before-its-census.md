@@ -10,7 +10,7 @@
 2. Boot the copy, and rotate that committee. Stop or remove one of its nodes at once, and let the rest run for 20 s.
 3. Start all of the original, with the copy's disk on that node.
 
-**How it showed.** The status said healthy, and never `FORKED`. The approval read `interrupted`, and the committee was at the copy's epoch.
+**How it showed.** The status said healthy, and never `FORKED`. The approval read `interrupted`, and the committee was mostly at the copy's epoch.
 
 | The disk is of a node that | Result |
 |---|---|
