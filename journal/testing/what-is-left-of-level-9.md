@@ -116,7 +116,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102, K104
 | The bench's test of an abuser | It lets a notice be late. It demands that none is skipped, and that notices arrive and lead to approvals. It passes if a stream stops for good after some ([Y375](bugs/y375-two-tests-failed-once-under-load.md)) |
 | Both checkers of references | They allow a retry with the same payload to get a withdrawn decision (K12), and do not demand it. The independent check allows it only if no newer epoch had been read |
 | The simulator's founders | Once a founding is refused at level 7, its operator finishes the upgrade (Z53) |
-| Three of the simulator's judges | One allows a report's `name_taken` after any loss of the whole fleet, though now only for a founding that was sent. One blames damage only for [history that a node had before it](open-seeds.md#the-sweeps-before-the-release). One takes `on_hold` for an open decision's certificate wherever it took `interrupted`. A second model found all three sound, but read the second while it still excused only removed nodes |
+| Three of the simulator's judges | One allows a report's `name_taken` after any loss of the whole fleet, though now only for a founding that was sent. One blames damage only for [history that a node had before it](open-seeds.md#the-sweeps-before-the-release). One takes `on_hold` for an open decision's certificate wherever it took `interrupted`. A second model found all three sound |
 | The independent check's rule for the executor's holds | It allows a hold for a reported key that has left, and does not demand it ([Y510](bugs/y510-the-audit-knew-no-hold-for-a-reported-leaver.md)). A second model found that sound |
 | The test of Y387's rate | It looks only at the queue, and not at whether a restored node tells its front |
 
