@@ -124,7 +124,7 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102, K104
 
 - `audit/run` with faults for level 9's own mechanisms. [It passed](the-audit-on-level-9.md) twice at `9a8eecaf`, **failed** at `49921001` by a bug of the check and by Y511, and passed at `2f395c91` with another seed. Y511 is not mended, so that run only missed it. No full run has had the check's last two changes, though they judged the failed run's records.
 - All the planted bugs on the very last commit. [At `3f9d82ae`](bugs-planted-in-the-source.md#the-run-before-the-release), 383 of 384 tests caught theirs, and the other was mended. Y462's and Y501's fixes came later.
-- A sweep of 100,000 seeds. Far fewer ran. The [large sweeps](open-seeds.md#the-sweeps-of-0110) ran long before the last fixes, and [the later ones](open-seeds.md#the-sweeps-before-the-release) still found Y460 to Y463. Of their 20,000 seeds, 7,000 ran on the released nodes. Y299's seed passes, but its schedule has shifted, so that does not confirm its fix.
+- A sweep of 100,000 seeds. Far fewer ran. The [large sweeps](open-seeds.md#the-sweeps-of-0110) ran long before the last fixes, and [the later ones](open-seeds.md#the-sweeps-before-the-release) still found Y460 to Y463. Only those at `2f395c91` ran on the released nodes. Y299's seed passes, but its schedule has shifted, so that does not confirm its fix.
 - `duplicates` has run once, and found 25 pairs, mostly of tests. Nobody has merged them.
 - The Debian package with its profile-guided build, since the machine lacked LLVM 22. At `8ff31430` the demo passed from a fresh clone, from `cargo install --locked --git`, and from an unpacked package that was made of that plain binary.
 - Most runs at scale since `72d05515`. Only [the peak, ending locks and power cuts](../fleet/three-thousand-before-the-release.md) have run, at `afbbfca5` and on quiet hosts. Storms, overloads, a zone's loss and a starved leader's handover on noisy hosts have not. Both starts after a power cut were slower than the control's, and only they refused opens. The last fixes are not ruled out as the cause.
