@@ -44,4 +44,11 @@ No run is left out. Each carried the 50,000 decisions a second and approved 99.9
 
 The pairs give 0.99, 0.99 and 1.01 times the decisions per core, and either build's own runs differ by more. The median rotation is 5 to 7 ms quicker in every pair, and we did not look for the cause. The worst rotation p99 is the new build's 54.8. At 200 a minute a run has at most about 50 rotations, so that is about its slowest one.
 
-**The gate's rate was not measured again,** since we had not installed SoftHSM on that machine. Its last figures are those of `b2076511`, above.
+The gate's rate could not be measured there, since we had not installed SoftHSM. On another machine of 32 cores, which had just become quiet, three runs of `measure/gate.py` at `8ff31430` gave 891, 949 and 961 transfers a second. They had no control, so they show only that the goal of 200 is met.
+
+`quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` ran twice on that machine and build, with 51 faults each. Neither run had a violation or an unanswered request.
+
+| The machine | Approved | Expired | Interrupted | Refused | Records |
+|---|---:|---:|---:|---:|---:|
+| Beside builds and other tests, so that the bench called the run void | 588,364, or 90.6% | 3,577 | 2,054 | 55,257 | 21,841,377 |
+| Quiet | 648,950, or 99.95% | 207 | 31 | 79 | 21,965,042 |

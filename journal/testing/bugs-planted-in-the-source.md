@@ -89,4 +89,4 @@ The census and the note each have planted bugs of their own, which were caught. 
 
 ## The run before the release
 
-At `3f9d82ae`, all 384 listed tests ran, and 383 caught their bug. [K12's fix](../clients/bugs/k12-a-retry-undid-a-withdrawal.md) hid `stop-frees-the-reference`, since a withdrawn decision now keeps its reference too, until a rotation. Its test now also retries after a rotation, and catches it. The others did not run again on the few fixes that came later.
+At `3f9d82ae`, all 384 listed tests ran, and 383 caught their bug. [K12's fix](../clients/bugs/k12-a-retry-undid-a-withdrawal.md) hid `stop-frees-the-reference`, since a withdrawn decision now keeps its reference too, until a rotation. Its test now also retries after a rotation, and catches it. At `ca8d757d`, after the last fix, all 384 ran again, and each caught its bug.

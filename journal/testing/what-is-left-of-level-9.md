@@ -123,7 +123,6 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102, K104
 ## Checks that have not run
 
 - `audit/run` with faults for level 9's own mechanisms. [It passed](the-audit-on-level-9.md) twice at `9a8eecaf`, **failed** at `49921001` by a bug of the check and by Y511, and passed at `2f395c91` with another seed. Y511 is not mended, so that run only missed it. No full run has had the check's last two changes, though they judged the failed run's records.
-- All the planted bugs on the very last commit. [At `3f9d82ae`](bugs-planted-in-the-source.md#the-run-before-the-release), 383 of 384 tests caught theirs, and the other was mended. Y462's and Y501's fixes came later.
 - A sweep of 100,000 seeds. Far fewer ran. The [large sweeps](open-seeds.md#the-sweeps-of-0110) ran long before the last fixes, and [the later ones](open-seeds.md#the-sweeps-before-the-release) still found Y460 to Y463. Only those at `2f395c91` ran on the released nodes. Y299's seed passes, but its schedule has shifted, so that does not confirm its fix.
 - `duplicates` has run once, and found 25 pairs, mostly of tests. Nobody has merged them.
 - The Debian package with its profile-guided build, since the machine lacked LLVM 22. At `8ff31430` the demo passed from a fresh clone, from `cargo install --locked --git`, and from an unpacked package that was made of that plain binary.
@@ -135,7 +134,6 @@ K4, K22, K24 to K26, K75, K9, K108, Y311 and Y312 only gained a test. K102, K104
 - The floods that found M60, since its checks have a rate.
 - No test of the project runs the gate of 0.10.0 through [its upgrade](../../docs/operations.md#upgrading-a-gate), though testers did.
 - Five nodes beside 0.10.0 under any load but [the peak](../speed/what-the-fixes-of-level-9-cost.md#the-peak-after-the-later-fixes) on a quiet machine, for their CPU.
-- The gate's rate in a release build, now that its token signs three times for each transfer.
 - 3,000 nodes on one machine. No fix has run by itself at that size.
 - A far client in a real overload, since it has lost the slow window (Y240).
 - No cost is measured across regions, and no long time lock there. The window is expected to pass only 150 rotations a second there.
@@ -147,7 +145,7 @@ One assertion of `missed` in the bench's tests [rests on time](bugs/y375-two-tes
 
 ## First cases that no longer run as written
 
-Of 184 first cases, [55 need adapting](the-testers-of-the-release.md#the-first-cases), and then pass at `9a8eecaf` and `49921001`. No adapted copy has been seen to fail on the old code.
+Of 184 first cases, [55 need adapting](the-testers-of-the-release.md#the-first-cases), and then pass at `9a8eecaf`, `49921001` and `8ff31430`. E42's still fails, and Z53's now stops at the founding that its fix refuses. No adapted copy has been seen to fail on the old code.
 
 Every case that sets up a gate must leave `keys` out of `gate.toml`, run `quorate-gate key` after `init`, and sign with `-k 'command:quorate-gate member'`. A mock relay's attestation must cover the decision, and its offer needs `next_nonce`. A mock of Ethereum must take a block's hash.
 The case of Z53's feed must expect the reader to fail, and that of Y123 must refill the node as its log advises.
