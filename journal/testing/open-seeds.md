@@ -306,7 +306,7 @@ At `3f320da3`, seeds 2100002547, 2100021323, 2100007782 and 2000105842 pass. Tha
 
 Every seed from 3000000000 on has a shelf, damage and lost packs. The lower ones draw everything else.
 
-Of these 33,000 seeds, ten failed, and each was traced. None was a wrong answer, and none lost data within the promises. The nodes of `2f395c91` are those of the release. Batches that were stopped part of the way are not counted, and showed no failure.
+Of these 39,000 seeds, twelve failed. Each was traced, the last one only by reading. None was a wrong answer, and none lost data within the promises. The nodes of `2f395c91` are those of the release. Batches that were stopped part of the way are not counted, and showed no failure.
 
 | Commit | Seeds | Ran | Failed |
 |---|---|---|---|
@@ -314,6 +314,7 @@ Of these 33,000 seeds, ten failed, and each was traced. None was a wrong answer,
 | `27d4b112` | From 2300000000 and 2310000000 | 12,500 | 4 |
 | `2f395c91`, which has the cure of Y462 | Batches from 2320000000, and all from 2330000000 | 17,000 | 0 |
 | `2f395c91` | Batches from 4200001500 | 2,000 | 3 |
+| `2f395c91` | From 2340000000 | 6,000 | 2 |
 
 | Seeds | Whose fault | Cause | What became of it |
 |---|---|---|---|
@@ -323,6 +324,8 @@ Of these 33,000 seeds, ten failed, and each was traced. None was a wrong answer,
 | 2300004931 | Product, a lasting stall | After a power cut, only a removed node had a shard's last record. It waited for two dead nodes, and their write-off waited for it | Mended, as [Y462](../consensus/bugs/y462-a-removed-node-waits-for-the-dead.md) |
 | 2300007907 | Judge | A shard had lost all its voters and its older history. The certificate of a decision that was still open read `on_hold`, as the manual has said since `b019e41e`. The checker knew only `interrupted` there | It takes both on the same conditions, and the seed then passes |
 | 2300009376 | Product, a stall | Readers of old certificates evicted each other's entries from the shelf's cache | Open, as [Y463](../storage/bugs/y463-readers-of-the-shelf-evict-each-other.md) |
+| 2340000760 | Judge | As 2300007907. The sweep's build predates that correction | It passes at `7edfd0d4` |
+| 2340004798 | Product, a node that does not start | A node crashed in its first write, so its one segment had a header and no twin. Two bits of its disk then flipped. By reading, both hit that segment's padding, and [M125's fix](../storage/bugs/m125-a-flipped-bit-passed-for-a-batch.md) tells only a single bit from a spoilt batch. The node refused to start, and named the cut that cures it | Open, as the rest of M125. It still fails at `7edfd0d4`, and has no test but that seed |
 
 ## Three seeds of 0.4.0
 
